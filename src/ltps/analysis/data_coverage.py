@@ -1,6 +1,7 @@
 """How many of each partition's and each site's batches were trained and skipped."""
 
 import bisect
+import itertools
 import math
 
 import msgspec
@@ -52,6 +53,29 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """By peer id: further steps of that generation of which any hop lacks a part."""
     read_partitions: dict[tuple[int, int], int] = {}
     """By generation and step: the partition of each of `displaced_steps`."""
+    missing_steps: set[int] = set()
+    """Those for which some worker has found that the partition has no batch."""
+    end_steps: dict[int, int] = {}
+    """By generation: the first step for which its worker had no data."""
+
+    def add_end(self, generation: int, step: int) -> None:
+        self.end_steps[generation] = min(step, self.end_steps.get(generation, step))
+
+    def count_steps_without_batch(
+        self, ranges: list[tuple[int, int, int]], restored_steps: dict[int, int], max_gap: int
+    ) -> int:
+        """Count those in `ranges` that no rollback has undone.
+
+        Substitutes take turns with absent workers, so `missing_steps` has gaps below `max_gap`.
+        """
+        pairs = itertools.pairwise(sorted(self.missing_steps))
+        gaps = (range(first, last) for first, last in pairs if last - first <= max_gap)
+        steps, count = sorted(self.missing_steps.union(*gaps)), 0
+        for generation, first, stop in ranges:
+            stop = max(first, min(stop, restored_steps.get(generation, stop)))
+            end = max(first, min(stop, self.end_steps.get(generation, stop)))
+            count += stop - end + bisect.bisect_left(steps, end) - bisect.bisect_left(steps, first)
+        return count
 
     def add_push(self, incarnation: str, generation: int, step: int) -> None:
         previous, first_step = self.last_pushes.get(incarnation), step
@@ -191,8 +215,15 @@ class DataAccount(msgspec.Struct):
         counts = []
         for index, partition in sorted(account.partitions.items()):
             partition.discard_recomputed_steps(restored_steps)
-            absent_count = max(partition.restart_count, lost_counts.get(index, 0))
-            absent_count = max(absent_count, partition.count_absent_steps())
+            restart_excess, absence_excess = (
+                partition.count_steps_without_batch(ranges, restored_steps, len(self.partitions))
+                for ranges in (partition.restart_ranges, partition.absences)
+            )
+            absent_count = max(
+                partition.restart_count - restart_excess,
+                partition.count_absent_steps() - absence_excess,
+                lost_counts.get(index, 0),
+            )
             skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
             trained_count = max(0, partition.trained_count)
             counts.append(BatchCounts(partition.site, index, trained_count, skipped_count))

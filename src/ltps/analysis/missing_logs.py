@@ -47,7 +47,9 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
     logged_counts = Counter(
         {item.partition: item.trained_count + item.skipped_count for item in count_batches(summary)}
     )
-    logged_counts.update({key: p.idle_steps.count for key, p in summary.data.partitions.items()})
+    for index, item in summary.data.partitions.items():
+        empty_count = item.count_steps_without_batch(item.absences, {}, len(logged_counts))
+        logged_counts[index] += item.idle_steps.count + empty_count
     fractions = {}
     for index in range(summary.get_setting("cluster", "worker_count") or 0):
         last = last_processes.get(name := f"worker:{index}")

@@ -127,9 +127,13 @@ def count_batches(summary: JobSummary) -> list[BatchCounts]:
 
 
 def count_logged_skips(summary: JobSummary) -> int:
-    """Count the batches that workers logged as skipped, except those that were recomputed."""
+    """Count the batches that workers logged as skipped, unless recomputed or past the end."""
     steps, partitions = _find_restored_steps(summary), summary.data.partitions.values()
-    return summary.skipped_batch_count - sum(p.count_recomputed_skips(steps) for p in partitions)
+    return summary.skipped_batch_count - sum(
+        item.count_recomputed_skips(steps)
+        + item.count_steps_without_batch(item.restart_ranges, steps, len(partitions))
+        for item in partitions
+    )
 
 
 def _find_restored_steps(summary: JobSummary) -> dict[int, int]:

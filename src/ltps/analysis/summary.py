@@ -45,6 +45,8 @@ from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import (
     BatchesSkipped,
     BatchExpired,
+    BatchMissing,
+    DataEnded,
     IdleStep,
     MetricsLogged,
     OverlapMeasured,
@@ -250,6 +252,10 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case BatchExpired():
                 self._get_partition(process).count_expired_batch()
                 self.skipped_batch_count += 1
+            case BatchMissing():
+                self.data.get_partition(event.partition).missing_steps.add(event.step)
+            case DataEnded():
+                self._get_partition(process).add_end(event.generation, event.step)
             case BatchesSkipped():
                 partition = self._get_partition(process)
                 partition.restart_count += event.step_count
@@ -409,8 +415,10 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         process.generation, process.step = event.generation, event.step
         process.is_flushed = event.is_flush
         partition = self.data.get_partition(event.partition)
-        partition.trained_count += 1
         own_partition = self._get_partition(process)
+        if event.step in partition.missing_steps:
+            partition = own_partition
+        partition.trained_count += 1
         own_partition.add_push(process.header.incarnation, event.generation, event.step)
         if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.

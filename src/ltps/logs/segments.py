@@ -27,6 +27,7 @@ _PER_STEP_PREFIXES = tuple(
         b"steps_skipped",
         b"batch_expired",
         b"idle_step",
+        b"batch_missing",
         b"gradient_forwarded",
         b"gradient_discarded",
         b"gradient_carried",

@@ -73,6 +73,13 @@ class DataEnded(Event, tag="data_ended"):
     """The time since its last push, less its waits, during which the shards expected `step`."""
 
 
+class BatchMissing(Event, tag="batch_missing"):
+    """`load_batch` raised StopIteration. A substitute then trains its own batch of `step`."""
+
+    partition: int
+    step: int
+
+
 class ReadersChanged(Event, tag="readers_changed"):
     """The coordinator's view of the unfinished partitions, until the generation's next such event.
 

@@ -10,6 +10,7 @@ from typing import Any, Protocol
 from torch import Tensor
 
 from ltps.config.schema import JobConfig
+from ltps.logs.training_events import BatchMissing
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
@@ -144,6 +145,7 @@ class FunctionSource:
                 if self._signals.is_end_suspect():
                     raise RuntimeError("load_batch ended the data after a stop signal") from None
                 self._batches[partition, step] = None
+                self._client.events.emit(BatchMissing(partition, step))
             else:
                 try:
                     value = copy_batch(value)
