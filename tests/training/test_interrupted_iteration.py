@@ -1,12 +1,16 @@
 """A checkpoint between `trainer.step()` and the end of its iteration, as during a validation."""
 
 import itertools
+import time
+from types import SimpleNamespace
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
 import ltps
+from ltps.config.loading import ConfigError
+from ltps.torch import loop_state
 from tests.training.scripted_client import ScriptedClient
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
@@ -138,3 +142,44 @@ def test_script_that_omits_the_repeated_iteration_continues_with_a_warning():
 
     assert list(client.run_script(run_script).values()) == list(range(6))
     assert "the code after that call was omitted" in str(client.events.emit.call_args_list)
+
+
+def train_with_results(faults, read_logits):
+    """Return the steps of a script whose results differ in a repetition, as newer weights make."""
+    client = ScriptedClient(faults)
+
+    def train_batch(trainer, batch):
+        logits = torch.arange(40_000.0) * batch + trainer.is_skipping
+        output = SimpleNamespace(losses={"main": (logits[1].clone(), logits[2].item())})
+        trainer.step()
+        return output, logits
+
+    def run_script():
+        model, state = torch.nn.Linear(1, 1), {"log": []}
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters()), state=state) as trainer:
+            for batch in trainer.iterate_batches(range(5)):
+                client.next_record, start_time = state["log"].copy(), time.time()
+                predictions = (torch.arange(40) + trainer.is_skipping).tolist()
+                correct_count, iteration_time = batch + trainer.is_skipping, repr(start_time)
+                output, logits = train_batch(trainer, batch)
+                assert repr(start_time) == iteration_time
+                loss, value = output.losses["main"]
+                results = loss.item(), value, correct_count, sum(predictions), read_logits(logits)
+                state["log"].append(results)
+
+    return client.run_script(run_script)
+
+
+def test_repeated_iteration_has_its_earlier_results():
+    def read_logits(logits):
+        return logits[7].item()
+
+    faults = dict.fromkeys([2, 3], "preemption")
+    assert train_with_results(faults, read_logits) == train_with_results({}, read_logits)
+
+
+def test_use_of_a_result_that_did_not_fit_is_refused(monkeypatch):
+    monkeypatch.setattr(loop_state, "_MAX_RESULT_BYTES", 10_000)
+    assert train_with_results({2: "preemption"}, len) == train_with_results({}, len)
+    with pytest.raises(ConfigError, match=r"reads train_batch\.logits after trainer\.step"):
+        train_with_results({2: "preemption"}, lambda logits: logits[7].item())

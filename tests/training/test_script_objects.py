@@ -30,6 +30,8 @@ class Annealer:
     def advance(self):
         self.count += 1
         self.value = 1 / self.count
+    def set_value(self, value):
+        self.value = value.item()
     def record_call(self):
         self.logged_count += 1
     def get_weight(self):
@@ -79,6 +81,16 @@ class Cached(nn.Module):
         if key not in self.scales:
             self.scales[key] = key / 2
         return self.last_values * self.table * self.scales[key]
+
+class GrowingCache(nn.Module):
+    def __init__(self, width):
+        super().__init__()
+        self.length, self.width = 0, width
+    def forward(self, values):
+        if (index := int(values)) >= self.length:
+            self.length = index + 1
+            self.table = torch.arange(float(self.length)).repeat(self.width, 1)
+        return values * self.table[0, index]
 """
 SCRIPT = """
 import itertools, sys, numpy as np, torch, ltps
@@ -150,6 +162,12 @@ RESTORED_STATES = [
     },
     {"layer": "library.Centering(True)"},
     {"layer": "library.Cached()"},
+    {"layer": "library.GrowingCache(1)"},
+    {"layer": "library.GrowingCache(20_000)"},
+    {
+        "setup": ANNEALER,
+        "body": "batch = batch * item.value\nif trainer.step_index == 3: item.set_value(batch)",
+    },
     {"setup": ANNEALER, "body": "item.record_call(); batch = batch * item.get_weight()"},
     {
         "setup": f"state['item'] = {ANNEALER}",
@@ -182,11 +200,16 @@ def write_script(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("faults", FAULTS)
 @pytest.mark.parametrize("case", LOST_STATES)
-def test_state_that_changes_the_training_is_named(write_script, case, faults):
+def test_state_that_changes_the_training_is_restored_or_named(write_script, case, faults):
     path = write_script(**LOST_STATES[case])
     expected_steps, warnings = train_script(path, {})
     assert warnings == []
-    steps, [warning] = train_script(path, faults)
+    is_plain = case not in ("teacher", "other")
+    if is_plain:
+        assert train_script(path, faults) == (expected_steps, [])
+        if faults != {8: "step_count"}:
+            return
+    steps, [warning] = train_script(path, faults, is_edited=is_plain)
     assert steps != expected_steps
     assert f"{case.split()[0]} was " in warning
 

@@ -1,10 +1,14 @@
-"""A variable that a restore leaves with another value is named, if it decides the training."""
+"""A variable that decides the training is restored, or named if the script has been edited."""
 
+import itertools
+import os
 import runpy
 import textwrap
+from unittest import mock
 
 import pytest
 
+from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
 from tests.training.settings import EXACT_MODE
 from tests.training.test_script_effects import RecordingClient
 
@@ -22,6 +26,9 @@ options = types.SimpleNamespace(beta=1.0, total=0.0, period=2)
 
 def compute_loss(batch):
     return model(batch).sum() * beta
+
+def compute_scale(values):
+    return values.beta
 
 def lower_beta():
     global beta
@@ -53,6 +60,15 @@ LOST_VARIABLES = [
         f"batch = activation(batch)\n{STEP}",
     ),
 ]
+HIDDEN_CHANGES = [
+    f"batch = batch * {value}\n{STEP}\nif trainer.step_index in (2, 9): {change}"
+    for value, change in [
+        ("options.beta", "setattr(options, 'beta', 1 / trainer.step_index)"),
+        ("(history or [1])[-1]", "history.insert(9, trainer.step_index)"),
+        ("(1 + average[0])", "torch.add(average, 1, out=average)"),
+        ("compute_scale(options)", "setattr(options, 'beta', 1 / trainer.step_index)"),
+    ]
+]
 OTHER_VARIABLES = [
     (f"total += batch.item()\ncount += 1\n{STEP}\ntrainer.log_metrics(dict(a=total / count))", ""),
     (f"{STEP}\ncount += 1\nif count % 5: continue\nprint(count)", ""),
@@ -63,6 +79,13 @@ OTHER_VARIABLES = [
     (f"state['beta'] *= 0.9\nbeta = state['beta']\n{STEP}", "state['beta'] += 1"),
     (STEP, "beta *= 0.5"),
     (f"{STEP}\nif time.time() > last_time + 999: break\nlast_time = time.time()", ""),
+    (  # The index of a cache that no checkpoint holds must not be restored without it.
+        "if count != trainer.step_index // 3 + 1:\n"
+        "  count = trainer.step_index // 3 + 1\n"
+        "  pair = iter([]), count\n"
+        f"batch = batch * pair[1]\n{STEP}",
+        "",
+    ),
     (f"optimizer.param_groups[0]['lr'] *= 0.9\n{STEP}", ""),
     (f"count += 1\nif count % options.period: model(batch).backward()\nelse: {STEP}", "count = 0"),
     (f"if count % 2: {STEP}\nelse: model(batch).backward()\ncount += 1", "count = 0"),
@@ -86,25 +109,48 @@ def create_script(body, epilogue=""):
     )
 
 
-def train_script(path, faults):
+def train_script(path, faults, is_edited=False):
     """Return each step's gradient and hyperparameters, and the warnings."""
-    client = RecordingClient(faults)
-    steps = client.run_script(lambda: runpy.run_path(str(path))).values()
+    client, run_indexes = RecordingClient(faults), itertools.count()
+
+    def run_script():
+        with mock.patch.dict(os.environ, {SOURCE_CRC_VARIABLE: str(is_edited * next(run_indexes))}):
+            runpy.run_path(str(path))
+
+    steps = client.run_script(run_script).values()
     return [(s.gradient.dense_values.tolist(), s.groups) for s in steps], client.list_warnings()
 
 
 @pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize(("name", "body"), LOST_VARIABLES)
-def test_variable_that_changes_the_training_is_named(tmp_path, name, body, faults):
+@pytest.mark.parametrize("body", [*(body for _, body in LOST_VARIABLES[:-1]), *HIDDEN_CHANGES])
+def test_plain_variable_is_restored(tmp_path, body, faults):
+    (path := tmp_path / "train.py").write_text(create_script(body))
+    assert train_script(path, faults) == (train_script(path, {})[0], [])
+
+
+@pytest.mark.parametrize(
+    ("name", "body", "faults", "is_edited"),
+    [
+        *((*case, {8: "step_count"}, True) for case in LOST_VARIABLES),
+        *((*LOST_VARIABLES[-1], faults, False) for faults in FAULTS if 8 in faults),
+        ("options.beta", HIDDEN_CHANGES[0], {8: "step_count"}, True),
+    ],
+)
+def test_variable_that_is_not_restored_is_named(tmp_path, name, body, faults, is_edited):
     (path := tmp_path / "train.py").write_text(create_script(body))
     expected_steps, warnings = train_script(path, {})
     assert warnings == []
-    if "in (5, 10)" in body and faults == {6: "step_count"}:  # The skipped batch is at step 5.
-        assert train_script(path, faults) == (expected_steps, [])
-        return
-    steps, [warning] = train_script(path, faults)
+    steps, [warning] = train_script(path, faults, is_edited)
     assert steps != expected_steps
     assert f"the script's {name} was " in warning
+
+
+def test_variable_of_a_function_is_restored(tmp_path):
+    head, tail = create_script(f"scale *= 0.9\nbatch = batch * scale\n{STEP}").split("with ltps")
+    body = textwrap.indent(f"scale = 1.0\nwith ltps{tail}", "    ")
+    (path := tmp_path / "train.py").write_text(f"{head}def main():\n{body}\nmain()")
+    for faults in FAULTS:
+        assert train_script(path, faults) == (train_script(path, {})[0], [])
 
 
 @pytest.mark.parametrize("faults", FAULTS)
@@ -114,7 +160,7 @@ def test_variable_without_an_effect_is_not_named(tmp_path, body, epilogue, fault
     assert train_script(path, faults) == (train_script(path, {})[0], [])
 
 
-def test_result_of_a_skipped_validation_is_named(tmp_path):
+def test_result_of_a_skipped_validation_is_restored(tmp_path):
     epilogue = """
 if not trainer.is_skipping:
     best = max(best, auc := 0.9 - epoch / 10)
@@ -123,23 +169,24 @@ if not trainer.is_skipping:
 """
     (path := tmp_path / "train.py").write_text(create_script(STEP, epilogue))
     assert len(train_script(path, {})[0]) == 12
-    steps, [warning] = train_script(path, {8: "preemption"})
+    assert train_script(path, {8: "preemption"}) == train_script(path, {})
+    steps, [warning] = train_script(path, {8: "preemption"}, is_edited=True)
     assert len(steps) == 18
     assert "best was 0 instead of 0.9" in warning
 
 
-def test_rollback_to_the_first_step_names_a_variable(tmp_path):
+def test_rollback_to_the_first_step_restores_a_variable(tmp_path):
     (path := tmp_path / "train.py").write_text(create_script(f"beta /= 2; {STEP}"))
-    [warning] = train_script(path, {3: "rollback"})[1]
-    assert "beta was 0.125 instead of 1" in warning
+    assert train_script(path, {3: "rollback"}) == (train_script(path, {})[0], [])
 
 
 def test_verdict_keeps_the_variable_of_an_earlier_launch(jobs):
-    script = create_script(f"if trainer.step_index == 1: beta = 0.5\n{STEP}")
+    change = "if trainer.step_index == 1: activation = torch.nn.Tanh()"
+    script = create_script(f"{change}\nbatch = activation(batch)\n{STEP}")
     job_file = jobs.write_job(script, EXACT_MODE)
     for step_count, expected_level in [(3, "good"), (5, "warning"), (7, "warning")]:
         job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
         verdict = job.get_report()["verdict"]
         assert verdict["level"] == expected_level
     [problem] = verdict["problems"]
-    assert "beta was 1 instead of 0.5" in problem
+    assert "activation was a Identity instead of a Tanh" in problem

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -16,19 +17,25 @@ from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.batches import FunctionSource, compute_input_crc
 from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.function_replay import BatchLog, BatchRecord
+from ltps.torch.iteration_results import IterationResults, SavedResults
 from ltps.torch.loader_position import Position, parse_position
 from ltps.torch.loader_source import LoaderSource
-from ltps.torch.local_state import LocalState
+from ltps.torch.local_state import MAX_STATE_BYTES, LocalState
 from ltps.torch.loop_counters import END_OF_COUNT, EndedCounts, LoopCounters
 from ltps.torch.loop_replay import LoopLog, LoopReplay, Means
 from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.script_variables import VariableMonitor, VariableRecord
-from ltps.torch.serialization import decode_value
+from ltps.torch.serialization import decode_value, encode_value
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
 
 _MAX_REPETITION_FACTOR = 8
 """A script that accumulates by size may need more copies of the last batch than its step had."""
+_MAX_RESULT_BYTES = 256 << 20
+"""Of all workers' IterationResults, if the script has `state` that they could reach."""
+_MIN_RESULT_BYTES = 64 << 10
+_RESULT_MARGIN_BYTES = 1 << 20
+_EMPTY_STATE = encode_value({}, "state")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -107,6 +114,9 @@ class LoopState:
         self._iterations = _Iterations()
         self._encode_earlier_state: Callable[[], tuple[bytes, list[Any]]] | None = None
         """The script's `state` at the start of `_iterations`."""
+        self._results = IterationResults(self.variables.generate_frames)
+        self._select_results: Callable[[int], SavedResults] | None = None
+        """Those of `_iterations`, from its `trainer.step()` on."""
         self._repeated_random_states: tuple[GeneratorSet, States] | None = None
         """Set from the start of a repeated iteration until its `trainer.step()`."""
 
@@ -129,7 +139,7 @@ class LoopState:
             is_mid_iteration,
             verifier.record if verifier else None,
             verifier.log if verifier else None,
-            self.variables.record,
+            self.variables.get_record(is_final),
             self.replay.log,
             self.idle_step_count,
             self.later_means,
@@ -137,12 +147,32 @@ class LoopState:
             self._iterations if is_mid_iteration else None,
         )
         earlier = self._encode_earlier_state if is_mid_iteration else None
-        return self.advance_snapshot(
-            self._local_state.take_snapshot(self.next_step, values, earlier)
-        )
+        encode = self._local_state.take_snapshot(self.next_step, values, earlier)
+        if is_mid_iteration:
+            self.variables.discard_saved_values()
+            encode = functools.partial(self._add_results, encode, self._select_results)
+        return self.advance_snapshot(encode)
+
+    def _add_results(
+        self,
+        encode: Callable[[], WorkerState],
+        select_results: Callable[[int], SavedResults] | None,
+    ) -> WorkerState:
+        state = encode()
+        free_bytes = MAX_STATE_BYTES - len(state.buffers) - len(state.trainer_state)
+        if not select_results or (free_bytes := free_bytes - _RESULT_MARGIN_BYTES) < 0:
+            return state
+        share = _MAX_RESULT_BYTES // self._client.config.cluster.worker_count
+        values = decode_value(state.trainer_state)
+        has_state = values["state"] != _EMPTY_STATE
+        byte_count = min(free_bytes, share if has_state else _MIN_RESULT_BYTES)
+        values["trainer"]["results"] = select_results(byte_count)
+        return msgspec.structs.replace(state, trainer_state=encode_value(values, "checkpoint"))
 
     def begin_iteration(self) -> None:
         """Record what `repeat_iteration` needs of the batch that the script is about to get."""
+        self.variables.discard_saved_values()
+        self._select_results = None
         if self._iterations.step != self.next_step or not (
             self.counters and self.counters.has_yielded
         ):
@@ -152,11 +182,16 @@ class LoopState:
 
     def record_loss(self, loss: float | None) -> None:
         self._iterations = dataclasses.replace(self._iterations, loss=loss)
+        self._select_results = self._results.copy_results()
 
     def restore_loss(self, loss: object) -> None:
-        """Give the loss of a repeated iteration the value that it had with the earlier weights."""
+        """Give a repeated iteration the loss and other results of the earlier weights."""
         if isinstance(loss, Tensor) and self._iterations.loss is not None:
             loss.data.fill_(self._iterations.loss)
+        self.end_skipping()
+        if self._select_results:
+            has_state = self._local_state.copy_user_values()()[0] != _EMPTY_STATE
+            self._results.restore_results(self._select_results(0), refuses_lost=has_state)
 
     def advance_snapshot(self, encode: Callable[[], WorkerState]) -> Callable[[], WorkerState]:
         """Return the snapshot `encode` as the state before `next_step`."""
@@ -232,6 +267,7 @@ class LoopState:
         self._iterations = _Iterations(**values.get("iterations") or {})
         earlier = values.get("earlier_state")
         self._encode_earlier_state = earlier and (lambda: earlier)
+        self._select_results = lambda _: values.get("results", {})
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
         self.next_step = max(state.step, first_step) if self.was_final else state.step
@@ -324,6 +360,7 @@ class LoopState:
         self._generators.set_states(self._iterations.random_states)
         if self._encode_earlier_state:
             self._local_state.restore_user_values(*self._encode_earlier_state())
+        self._results.begin_repetition()
         is_bounded = is_counted or not self._encode_earlier_state
         for batch in batches * repeat_count * (1 if is_bounded else _MAX_REPETITION_FACTOR):
             repeat_count -= 1

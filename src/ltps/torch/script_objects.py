@@ -1,11 +1,13 @@
 """The state inside the objects that a step trains with: the model, a loss module, a sampler."""
 
+import dataclasses
 import functools
 import inspect
 import sys
 import sysconfig
+from argparse import Namespace
 from collections.abc import Iterable, Mapping
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from torch import nn
@@ -35,6 +37,14 @@ def get_member(owner: object, key: object) -> Any:
     return members.get(key, ...)
 
 
+def get_record_attributes(value: object) -> dict[str, Any]:
+    """Return those of a namespace, a dataclass or an instance of one of the script's classes."""
+    kind = type(value)
+    is_record = kind in (SimpleNamespace, Namespace) or dataclasses.is_dataclass(kind)
+    is_own = is_record or is_script_module(kind.__module__)
+    return getattr(value, "__dict__", {}) if is_own and not isinstance(value, type) else {}
+
+
 class ObjectState:
     """What the result of using an object depends on, in it and in the objects that it uses."""
 
@@ -45,6 +55,8 @@ class ObjectState:
         self.root = root
         self.attributes: dict[str, tuple[object, AccessPath]] = {}
         """The owner and the keys of each value that is changed cumulatively."""
+        self.inputs: list[tuple[str, object, AccessPath]] = []
+        """The name of the owner, the owner and the keys of each value that it depends on."""
         self.generators: dict[str, Any] = {}
         self.modules: dict[str, nn.Module] = {}
         """Those that are not part of `model`."""
@@ -71,7 +83,7 @@ class ObjectState:
             module = sys.modules.get(owner.__module__)
             self._visit_member(owner.__module__, module, owner.__name__, depth)
         elif isinstance(owner, ModuleType):
-            if vars(owner) is not self._loop_globals and _is_script_module(owner.__name__):
+            if vars(owner) is not self._loop_globals and is_script_module(owner.__name__):
                 self._visit_functions(name, owner, vars(owner).values(), key, depth)
         elif isinstance(owner, nn.Module) and key in ("__call__", "forward"):
             if id(owner) not in self._module_ids:
@@ -83,7 +95,7 @@ class ObjectState:
             self._visit_methods(name, owner, key, depth)
 
     def _visit_methods(self, name: str, owner: object, key: object, depth: int) -> None:
-        classes = (item for item in type(owner).__mro__ if _is_script_module(item.__module__))
+        classes = (item for item in type(owner).__mro__ if is_script_module(item.__module__))
         members = [member for item in classes for member in vars(item).values()]
         self._visit_functions(name, owner, members, key, depth)
 
@@ -99,6 +111,8 @@ class ObjectState:
             prefix, root, keys = (
                 (name, owner, path[1:]) if is_own else (module.__name__, module, path)
             )
+            if keys:
+                self.inputs.append((prefix, root, keys))
             if keys and path in changed:
                 self.attributes[".".join(map(str, (prefix, *keys)))] = root, keys
             if keys and (member := get_member(root, keys[0])) is not ...:
@@ -112,13 +126,13 @@ def _select_functions(members: Iterable[Any]) -> list[CodeType]:
         for item in functions
         if type(item) is FunctionType
         and type(function := inspect.unwrap(item)) is FunctionType
-        and _is_script_module(function.__module__)
+        and is_script_module(function.__module__)
         and function.__name__ != "__init__"
     ]
 
 
 @functools.cache
-def _is_script_module(name: str | None) -> bool:
+def is_script_module(name: str | None) -> bool:
     """Installed packages are too large to slice."""
     path = getattr(sys.modules.get(name or ""), "__file__", None)
     directories = sysconfig.get_path("purelib"), sysconfig.get_path("platlib")

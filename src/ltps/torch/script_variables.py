@@ -1,28 +1,30 @@
 """Returns a script's loop to a checkpoint beyond `state`, or names what has another value.
 
-Random generators and the model's settings are restored. Any other variable may depend on further
-ones, so it is only compared (journal/script-effects.md).
+Random generators, the model's settings and plain values are restored. Any other variable is only
+compared (journal/script-effects.md).
 """
 
 import dataclasses
 import functools
-import sys
-import traceback
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from types import CodeType, FrameType
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.logs.table_events import ModelNotice
+from ltps.torch.iteration_results import parameter_storages
 from ltps.torch.local_state import LocalState
 from ltps.torch.model_settings import ModelSettings
 from ltps.torch.random_state import States, get_generator_state, set_generator_state
-from ltps.torch.script_objects import ObjectState, get_member, is_library
+from ltps.torch.script_frames import generate_frames, get_variable, set_variable
+from ltps.torch.script_objects import ObjectState, get_member, get_record_attributes
 from ltps.torch.script_slice import (
     AccessPath,
     CarriedVariable,
@@ -31,6 +33,7 @@ from ltps.torch.script_slice import (
     find_step_inputs,
     list_advanced_iterators,
 )
+from ltps.torch.variable_values import SavedValues, Slot, VariableValues
 
 _SAMPLE_SIZE = 4096
 """Of a larger array, this many values are compared, at equal intervals."""
@@ -50,10 +53,14 @@ class VariableRecord:
     random_states: States = dataclasses.field(default_factory=dict)
     settings: dict[str, Any] | None = None
     input_crc: int = 0
+    saved_values: dict[str, Any] | None = None
+    """The fields of SavedValues; None if the script has run since they were read."""
 
     def select_shared_fields(self) -> Self:
         """Return what also holds for a worker other than the one that saved the record."""
-        return dataclasses.replace(self, values={}, differences={}, random_states={})
+        return dataclasses.replace(
+            self, values={}, differences={}, random_states={}, saved_values=None
+        )
 
 
 class _FirstSight(NamedTuple):
@@ -89,15 +96,29 @@ class VariableMonitor:
         self._iterators: dict[str, _FirstSight] = {}
         self._batch_iterator_ids: set[int] = set()
         """Of those that yield the Trainer's batches."""
+        self._values = VariableValues(self._model)
+        self._slots: dict[str, Slot] = {}
+        self._saved_values = SavedValues()
+        self._is_at_loop_end = False
+        self._buffer_ids: set[int] = set()
+        """Of the model's persistent buffers, which may hold another worker's values."""
 
     def begin_loop(self) -> None:
         self._loop_count, self._ended_loop_step_count = self._loop_count + 1, self._step_count
         self._batch_iterator_ids = {
             id(self._resolve_path(frame, path))
-            for frame, line in self._generate_frames()
+            for frame, line in self.generate_frames()
             for path in list_advanced_iterators(frame.f_code.co_filename, line)
         }
+        self._buffer_ids = {
+            id(buffer)
+            for module in self._model.modules()
+            for name, buffer in module._buffers.items()
+            if buffer is not None and name not in module._non_persistent_buffers_set
+        }
         if self._loop_count == 1:
+            dense = (item for item in self._model.parameters() if type(item) is nn.Parameter)
+            parameter_storages.update(item.untyped_storage() for item in dense)
             self._settings = ModelSettings(self._model)
             self.observe_values()
 
@@ -117,6 +138,10 @@ class VariableMonitor:
         if is_comparable and saved.settings is not None:
             self._settings.load_changes(saved.settings, saved.input_crc != self._input_crc)
         values = self._read_values()
+        if is_comparable and saved.saved_values is not None and saved.input_crc == self._input_crc:
+            saved_values = SavedValues(**saved.saved_values)
+            self._values.restore_values(self._slots, self._loop_count, saved_values)
+            values = self._read_values()
         generators = {
             name: generator
             for item in self._objects.values()
@@ -124,10 +149,11 @@ class VariableMonitor:
             if not self._is_restored_generator(generator)
         }
         if is_comparable:
+            actual = self._describe_slots(saved.values.keys()) | values
             self._pending_differences = {
-                name: (expected, values[name])
+                name: (expected, actual[name])
                 for name, expected in saved.values.items()
-                if values.get(name, expected) != expected
+                if actual.get(name, expected) != expected
                 and (self._variables[name].is_used_after_loop or not is_loop_end)
                 and name not in saved.differences
             }
@@ -140,8 +166,20 @@ class VariableMonitor:
             {name: get_generator_state(item) for name, item in generators.items()},
             self._settings.get_changes(),
             self._input_crc,
+            vars(self._saved_values),
         )
-        self._is_restoring = False
+        self._is_restoring, self._is_at_loop_end, self._slots = False, is_loop_end, {}
+
+    def get_record(self, is_final: bool) -> VariableRecord:
+        """`is_final` is that of the snapshot, which the code after the last loop then precedes."""
+        if is_final and self._is_at_loop_end:
+            self.discard_saved_values()
+        return self.record
+
+    def discard_saved_values(self) -> None:
+        """Call this before the script continues, so that no later snapshot restores them."""
+        if not self._is_restoring:
+            self.record = dataclasses.replace(self.record, saved_values=None)
 
     def record_push(self) -> None:
         """Report the differences, except of variables that the script assigns in every step."""
@@ -170,17 +208,13 @@ class VariableMonitor:
             )
             self._emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
 
-    def _generate_frames(self) -> Iterator[tuple[FrameType, int]]:
-        for frame, line in traceback.walk_stack(sys._getframe()):
-            if not is_library(frame.f_globals.get("__name__", "")):
-                yield frame, line
-                if frame.f_code is self.outermost_code or frame.f_code.co_name == "<module>":
-                    return
+    def generate_frames(self) -> Iterator[tuple[FrameType, int]]:
+        return generate_frames(self.outermost_code)
 
     def _read_values(self) -> dict[str, str]:
         values: dict[str, str] = {}
-        has_objects = False
-        for frame, line in self._generate_frames():
+        has_objects, self._slots = False, {}
+        for frame, line in self.generate_frames():
             for variable in find_carried_variables(frame.f_code.co_filename, line):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
@@ -189,21 +223,66 @@ class VariableMonitor:
                 if modulus and isinstance(value, int) and isinstance(modulus, int):
                     name, value = f"{name} % {modulus}", value % modulus
                 self._add_value(values, name, value, variable)
+                self._add_variable_slot(frame, variable.path)
             if not has_objects and (paths := find_step_inputs(frame.f_code.co_filename, line)):
                 self._find_objects(frame, paths)
                 has_objects = True
+                for path in paths:
+                    self._add_variable_slot(frame, path)
         for item in self._objects.values():
             for name, (owner, keys) in item.attributes.items():
                 value = functools.reduce(get_member, keys, owner)
                 self._add_value(values, name, value, CarriedVariable(keys, Store.CUMULATIVE))
             for name, module in item.modules.items():
                 self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
-        return values
+            for name, owner, keys in item.inputs:
+                self._add_slot(name, Slot(owner, lambda _: None, name), keys)
+        self._saved_values = self._values.save_values(self._slots, self._loop_count)
+        return self._describe_slots(()) | values
+
+    def _describe_slots(self, other_names: Collection[str]) -> dict[str, str]:
+        descriptions = self._values.describe_values(self._slots, self._saved_values, other_names)
+        for name in descriptions:
+            self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
+        return descriptions
+
+    def _add_variable_slot(self, frame: FrameType, path: AccessPath) -> None:
+        slot = Slot(get_variable(frame, path[0]), functools.partial(set_variable, frame, path[0]))
+        self._add_slot(str(path[0]), slot, path[1:])
+
+    def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
+        """Add the last value along `keys` that can be assigned, unless a restore sets it anyway."""
+        for key in keys:
+            owner = slot.value
+            if self._is_managed(owner):
+                return
+            member, default = get_member(owner, key), getattr(type(owner), str(key), ...)
+            if member is ... and not (callable(default) or hasattr(default, "__get__")):
+                has_attributes = hasattr(owner, "__dict__") and not isinstance(owner, Tensor)
+                if not (isinstance(owner, dict) or has_attributes):
+                    break
+                member = default  # The script may assign it later.
+            elif member is ... or isinstance(owner, tuple):
+                break
+            name = f"{name}.{key}"
+            slot = Slot(member, functools.partial(_set_member, owner, key), slot.group)
+        else:  # The script passes the whole object on.
+            if not (slot.group or callable(slot.value) or self._is_managed(slot.value)):
+                for key in list(get_record_attributes(slot.value)):
+                    self._add_slot(name, slot._replace(group=name), (key,))
+        is_output = type(slot.value) is Tensor and slot.value.grad_fn is not None
+        if not (is_output or self._is_managed(slot.value)):
+            self._slots.setdefault(name, slot)
+
+    def _is_managed(self, value: object) -> bool:
+        is_own = type(value).__module__.startswith("ltps.torch")
+        is_listed = id(value) in self._restored_ids or id(value) in self._buffer_ids
+        return is_own or is_listed or isinstance(value, LRScheduler | Optimizer)
 
     def _find_objects(self, frame: FrameType, paths: frozenset[AccessPath]) -> None:
         previous, self._objects = self._objects, {}
         for path in paths:
-            name, root = str(path[0]), _get_variable(frame, path[0])
+            name, root = str(path[0]), get_variable(frame, path[0])
             if (item := previous.get(path)) is None or item.root is not root:
                 item = ObjectState(name, root, path[1:], self._model, frame.f_globals)
             self._objects[path] = item
@@ -247,7 +326,7 @@ class VariableMonitor:
 
     def _resolve_path(self, frame: FrameType, path: AccessPath) -> Any:
         """Run no code of the script. Return Ellipsis for an unknown or a restored value."""
-        value = _get_variable(frame, path[0])
+        value = get_variable(frame, path[0])
         for key in path[1:]:
             if id(value) in self._restored_ids:
                 return ...
@@ -255,8 +334,13 @@ class VariableMonitor:
         return ... if id(value) in self._restored_ids else value
 
 
-def _get_variable(frame: FrameType, name: Any) -> Any:
-    return frame.f_locals.get(name, frame.f_globals.get(name, ...))
+def _set_member(owner: Any, key: Any, value: object) -> None:
+    if isinstance(owner, list | dict):
+        owner[key] = value
+    elif isinstance(owner, nn.Module):
+        setattr(owner, key, value)
+    else:
+        vars(owner)[key] = value
 
 
 def _describe_value(value: object) -> str | None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.known_issues.support import create_case
+from ltps.exchange.assignment import ExitCode
 from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_SIGNAL,
@@ -24,19 +24,12 @@ with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
 """
 
 
-@pytest.mark.parametrize(
-    ("script", "interruption"),
-    [
-        create_case("loss_in_state", "the loss is recomputed", LOSS_IN_STATE, STOP_SIGNAL),
-    ],
-)
-def test_resume_keeps_the_rates_and_the_state(jobs, script, interruption):
-    assert_resume_equals_pytorch(jobs, script, [interruption])
+def test_resume_keeps_a_loss_that_follows_the_step_into_the_state(jobs):
+    assert_resume_equals_pytorch(jobs, LOSS_IN_STATE, [STOP_SIGNAL])
 
 
 LOOP_VARIABLES = """
 import collections
-import schedule
 
 class Weighting:
     value = 1.0
@@ -44,25 +37,34 @@ class Weighting:
     def set_value(self, value):
         self.value = value
 
-    def get_rate(self, step):
-        return rate
-
-names = ["method", "alias", "library", "rate_in_method", "rate_in_module"]
+names = ["method", "alias", "library"]
 model = nn.ModuleDict({name: UseCounts(1) for name in names})
-weighting, rate = Weighting(), 1.0
+weighting = Weighting()
 options, history = [{"weight": 1.0}], collections.deque([1.0], maxlen=1)
-optimizer = SGD([{"params": module.parameters()} for module in model.values()], 1.0)
-functions = [*[lambda step: 1.0] * 3, weighting.get_rate, lambda step: schedule.get_rate()]
-with Trainer(model, optimizer, lr_scheduler.LambdaLR(optimizer, functions)) as trainer:
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
     for index in trainer.iterate_batches(range(10)):
-        weights = [weighting.value, options[0]["weight"], history[-1], 1.0, 1.0]
+        weights = [weighting.value, options[0]["weight"], history[-1]]
         trainer.minimize_loss(sum(weight * model[name](0) for name, weight in zip(names, weights)))
         if index == 2:
-            rate = 0.5
             weighting.set_value(0.5)
             for option in options:
                 option["weight"] /= 2
             history.extend([0.5])
+"""
+RATE_VARIABLES = """
+import schedule
+
+class Schedule:
+    def get_rate(self, step):
+        return rate
+
+model, rate = UseCounts(1), 1.0
+optimizer = SGD(model.parameters(), 1.0)
+with Trainer(model, optimizer, lr_scheduler.LambdaLR(optimizer, {function})) as trainer:
+    for index in trainer.iterate_batches(range(10)):
+        trainer.minimize_loss(model(0))
+        if index == 2:
+            rate = 0.5
             schedule.set_rate(0.5)
 """
 SCHEDULE_MODULE = """
@@ -84,17 +86,21 @@ with Trainer(model, SGD(model.parameters(), 0.5)) as trainer:
 """
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        create_case("loop_variables", "the analysis of the script misses them", LOOP_VARIABLES),
-        create_case("initial_weights", "the copy holds the checkpoint's weights", INITIAL_WEIGHTS),
-    ],
-)
-def test_resume_keeps_or_reports_variables_outside_state(jobs, script):
-    (jobs.directory / "schedule.py").write_text(SCHEDULE_MODULE)
+@pytest.mark.parametrize("script", [LOOP_VARIABLES, INITIAL_WEIGHTS], ids=["variables", "weights"])
+def test_resume_keeps_variables_outside_state(jobs, script):
     job_file = write_job(jobs, script, SINGLE_WORKER)
     run_until_interruption(jobs, job_file, 6)
     job = jobs.run_job(job_file, overrides={"job.step_count": 10})
-    if not any("state" in problem for problem in job.get_report()["verdict"]["problems"]):
-        assert_equals_pytorch(jobs, job, script)
+    assert not any("state" in problem for problem in job.get_report()["verdict"]["problems"])
+    assert_equals_pytorch(jobs, job, script)
+
+
+@pytest.mark.parametrize(
+    ("function", "name"),
+    [("Schedule().get_rate", "rate"), ("lambda step: schedule.get_rate()", "current_rate")],
+)
+def test_change_of_a_variable_that_a_schedule_reads_is_refused(jobs, function, name):
+    (jobs.directory / "schedule.py").write_text(SCHEDULE_MODULE)
+    job_file = write_job(jobs, RATE_VARIABLES.format(function=function), SINGLE_WORKER)
+    job = jobs.run_job(job_file, ExitCode.FAILED)
+    assert f"a scheduler's function reads {name}, which has changed" in job.read_output()

@@ -1,0 +1,246 @@
+"""Saves and restores the plain values that a script's steps read, however the script changes them.
+
+A value may describe another, as a length does a cache. So all of a group are restored or none.
+"""
+
+import contextlib
+import dataclasses
+import zlib
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from ltps.torch.iteration_results import ClockReadings, is_plain_tensor
+from ltps.torch.serialization import decode_value, encode_value
+
+_MAX_VALUE_BYTES = 1 << 16
+_MAX_WEIGHT_COPY_BYTES = 1 << 22
+_MAX_TOTAL_BYTES = 1 << 23
+_ITEM_BYTES = 64
+"""What each item of a container counts as, which bounds the time of a comparison."""
+_CONTAINER_TYPES = (list, tuple, set, deque, dict)
+
+
+class Slot(NamedTuple):
+    value: Any
+    assign: Callable[[Any], None]
+    group: str = ""
+    """The name of the object that has this attribute; empty if the loop itself names it."""
+
+
+@dataclasses.dataclass(frozen=True)
+class SavedValues:
+    """Of the slots that have changed since they were first seen. Part of the checkpoint format."""
+
+    values: dict[str, tuple[bytes, bool]] = dataclasses.field(default_factory=dict)
+    """The encoded value, and whether it is another object than the first."""
+    unsaved: dict[str, tuple[str, str | None]] = dataclasses.field(default_factory=dict)
+    """The group and the type of each other value; no type if it has changed within a loop."""
+
+
+@dataclasses.dataclass
+class _History:
+    """Of one slot."""
+
+    first_value: Any
+    """Only if it is plain."""
+    first_data: bytes | None
+    first_key: object
+    weight_checksum: str | None
+    """Set if the first value was a copy of the parameters, which are others after a restore."""
+    loop_count: int
+    key: object
+    """With `loop_count` and `data`, as of the latest comparison."""
+    data: bytes | None
+    is_replaced: bool = False
+    has_changed_in_loop: bool = False
+
+
+class _NotPlainError(Exception):
+    pass
+
+
+class VariableValues:
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._histories: dict[str, _History] = {}
+        self._clocks = ClockReadings()
+
+    def save_values(self, slots: dict[str, Slot], loop_count: int) -> SavedValues:
+        saved, byte_count = SavedValues(), 0
+        for name, (value, _, group) in slots.items():
+            history = self._update_history(name, value, loop_count)
+            if history.key == history.first_key and not history.weight_checksum:
+                continue
+            if history.data and (byte_count := byte_count + len(history.data)) <= _MAX_TOTAL_BYTES:
+                saved.values[name] = history.data, history.is_replaced
+            elif history.has_changed_in_loop or history.data or history.weight_checksum:
+                saved.unsaved[name] = group, None
+            elif type(value).__name__ != _get_type_name(history.first_key):
+                saved.unsaved[name] = group, type(value).__name__
+        return saved
+
+    def restore_values(self, slots: dict[str, Slot], loop_count: int, saved: SavedValues) -> None:
+        """Skip each group that has a differing value which `saved` lacks."""
+        own = self.save_values(slots, loop_count)
+        own_unsaved = {name: own.unsaved[name] for name in own.unsaved.keys() - saved.values.keys()}
+        differences = saved.unsaved.items() ^ own_unsaved.items()
+        unknown = [item for item in saved.unsaved.values() if item[1] is None]
+        skipped_groups = {group for group, _ in (*unknown, *(item for _, item in differences))}
+        for name, (value, assign, group) in slots.items():
+            history = self._histories[name]
+            data, is_replaced = saved.values.get(name, (history.first_data, False))
+            if group in skipped_groups or data is None or data == history.data:
+                continue
+            if name not in saved.values and history.weight_checksum:
+                continue  # An earlier release has written the checkpoint.
+            target = None if is_replaced else history.first_value
+            if (result := _load_value(target, decode_value(data))) is not value:
+                assign(result)
+
+    def describe_values(
+        self, slots: dict[str, Slot], saved: SavedValues, other_names: Collection[str]
+    ) -> dict[str, str]:
+        """Return a description of each slot in `saved` or `other_names`, except of caches."""
+        cache_groups = {group for group, _ in saved.unsaved.values() if group}
+        descriptions = {}
+        for name, (value, _, group) in slots.items():
+            history = self._histories[name]
+            was_unset = history.first_value is None or history.first_value is ...
+            is_lazy = group and (was_unset or history.first_key == ("dict",))
+            is_selected = name in saved.values or name in other_names or history.weight_checksum
+            if not is_selected or is_lazy or group in cache_groups:
+                continue
+            if history.data:
+                is_scalar = isinstance(value, int | float | None)
+                descriptions[name] = repr(value) if is_scalar else _describe_data(history.data)
+            elif history.weight_checksum:
+                descriptions[name] = history.weight_checksum
+        return descriptions
+
+    def _update_history(self, name: str, value: Any, loop_count: int) -> _History:
+        key, history = self._compute_key(value), self._histories.get(name)
+        if history is None:
+            is_copy = loop_count == 1 and self._is_weight_copy(value)
+            data = _encode_plain(value) if is_copy or not isinstance(key, _Identity) else None
+            checksum = _describe_data(data) if is_copy and data else None
+            data = data if data and len(data) <= _MAX_WEIGHT_COPY_BYTES else None
+            first_value = value if data else ...
+            history = _History(first_value, data, key, checksum, loop_count, key, data)
+            self._histories[name] = history
+        elif key != history.key:
+            is_opaque = isinstance(key, _Identity)
+            history.has_changed_in_loop |= is_opaque and loop_count == history.loop_count
+            history.data = None if is_opaque else _encode_plain(value)
+            if is_opaque and history.weight_checksum and history.first_data:
+                history.data = _encode_plain(value)
+        history.is_replaced |= value is not history.first_value
+        history.key, history.loop_count = key, loop_count
+        return history
+
+    def _compute_key(self, value: Any) -> object:
+        """Return what differs after a change: the content if it is small, else an `_Identity`."""
+        if self._clocks.has_reading(value):  # The earlier run's would include the interruption.
+            return _Identity("time", ())
+        with contextlib.suppress(_NotPlainError):
+            return _freeze_value(value, [_MAX_VALUE_BYTES])
+        items = list(value.values()) if type(value) is dict and len(value) <= 1024 else [value]
+        versions = (item._version for item in items if _has_version(item))
+        length = len(value) if type(value) in _CONTAINER_TYPES else 0
+        return _Identity(type(value).__name__, (id(value), length, *versions))
+
+    def _is_weight_copy(self, value: Any) -> bool:
+        items = value.values() if isinstance(value, dict) else value
+        items = items if isinstance(value, dict | list | tuple) else [value]
+        weights = [item.data for item in self._model.parameters() if type(item) is nn.Parameter]
+        if not (weights and is_plain_tensor(next(iter(items), None))):
+            return False
+        if is_plain_tensor(value) and value.numel() == sum(map(torch.numel, weights)):
+            weights = [torch.cat([item.flatten() for item in weights])]
+        return _has_equal_tensor(items, weights)
+
+
+class _Identity(NamedTuple):
+    type_name: str
+    numbers: tuple[int, ...]
+
+
+def _get_type_name(key: object) -> str | None:
+    return key.type_name if isinstance(key, _Identity) else None
+
+
+def _has_version(value: object) -> bool:
+    return is_plain_tensor(value) and not value.is_inference()
+
+
+def _has_equal_tensor(items: Iterable[Any], weights: list[Tensor]) -> bool:
+    return any(
+        (item.numel(), item.dtype) == (weight.numel(), weight.dtype)
+        and item.flatten().equal(weight.flatten())
+        for item, _ in zip(items, range(len(weights)), strict=False)
+        if is_plain_tensor(item)
+        for weight in weights
+    )
+
+
+def _freeze_value(value: Any, free_bytes: list[int]) -> object:
+    """Return a comparable copy, and subtract its size from the only item of `free_bytes`."""
+    is_array = is_plain_tensor(value) or (type(value) is np.ndarray and not value.dtype.hasobject)
+    if is_array:
+        free_bytes[0] -= value.nbytes
+    elif isinstance(value, _CONTAINER_TYPES):
+        free_bytes[0] -= _ITEM_BYTES * (len(value) + 1)
+    elif isinstance(value, str | bytes):
+        free_bytes[0] -= len(value)
+    elif not isinstance(value, int | float | np.number | np.bool_ | None):
+        raise _NotPlainError
+    if free_bytes[0] < 0:
+        raise _NotPlainError
+    if isinstance(value, Tensor):
+        items = value.detach().resolve_conj().flatten().clone(memory_format=torch.contiguous_format)
+        return value.shape, value.dtype, items.view(torch.uint8).numpy().tobytes()
+    if is_array:
+        return value.shape, value.dtype.str, value.tobytes()
+    if isinstance(value, _CONTAINER_TYPES):
+        members = [*value, *value.values()] if isinstance(value, dict) else value
+        return type(value).__name__, *(_freeze_value(item, free_bytes) for item in members)
+    return repr(value)
+
+
+def _encode_plain(value: Any) -> bytes | None:
+    with contextlib.suppress(TypeError):
+        return encode_value(value, "variable")
+    return None
+
+
+def _describe_data(data: bytes) -> str:
+    return f"a value with checksum {zlib.crc32(data):08x}"
+
+
+def _load_value(target: Any, saved: Any, is_nested: bool = False) -> Any:
+    """Load `saved` into `target` if possible, since other variables may refer to that."""
+    if type(target) is not type(saved):
+        return saved
+    if isinstance(saved, Tensor | np.ndarray):
+        # A container's item may have been replaced by a view of the data.
+        if is_nested or (target.shape, target.dtype) != (saved.shape, saved.dtype):
+            return saved
+        array: Any = target.data if isinstance(target, Tensor) else target
+        array[...] = saved
+    elif isinstance(saved, dict):
+        items = {key: _load_value(target.get(key), item, True) for key, item in saved.items()}
+        target.clear()
+        for key, item in items.items():
+            target[key] = item
+    elif isinstance(saved, list) and len(saved) == len(target):
+        target[:] = [_load_value(*pair, True) for pair in zip(target, saved, strict=True)]
+    elif isinstance(saved, list | deque | set):
+        target.clear()
+        (target.update if isinstance(saved, set) else target.extend)(saved)
+    else:
+        return saved
+    return target
