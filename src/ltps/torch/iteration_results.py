@@ -135,31 +135,41 @@ class IterationResults:
         self._visit_variables(restore_value)
 
     def _visit_variables(self, visit: _Visit) -> None:
-        visited_ids = set()
-        for frame, _ in self._generate_frames():
-            scopes = [(frame.f_globals.get("__name__"), frame.f_globals)]
-            scopes += [(frame.f_code.co_name, frame.f_locals)]
-            for prefix, scope in scopes:
+        """Visit each object once, by its path from the outermost frame that has one."""
+        visited_ids: set[int] = set()
+        for index, (frame, _) in enumerate(reversed(list(self._generate_frames()))):
+            scopes = [] if index else [(frame.f_globals.get("__name__"), frame.f_globals)]
+            for prefix, scope in [*scopes, (frame.f_code.co_name, frame.f_locals)]:
                 if id(scope) in visited_ids:
                     continue
                 visited_ids.add(id(scope))
                 for name, value in list(scope.items()):
-                    if name.startswith("__"):
+                    is_shared = index and name in frame.f_code.co_freevars
+                    if name.startswith("__") or (is_shared and not _is_result(value)):
                         continue
-                    result = _map_values(f"{prefix}.{name}", value, visit, 0, False)
+                    result = _map_values(f"{prefix}.{name}", value, visit, visited_ids)
                     if result is not value and scope is frame.f_globals:
                         scope[name] = result
                     elif result is not value:
                         set_variable(frame, name, result)
 
 
-def _map_values(path: str, value: Any, visit: _Visit, depth: int, is_attribute: bool) -> Any:
+def _map_values(
+    path: str,
+    value: Any,
+    visit: _Visit,
+    visited_ids: set[int],
+    depth: int = 0,
+    is_attribute: bool = False,
+) -> Any:
     """Replace the numbers and arrays in `value`. Only a tuple becomes another object."""
     if _is_result(value):
         return visit(path, value, is_attribute)
     members: Any = value
-    if depth == _MAX_DEPTH:
+    if depth == _MAX_DEPTH or id(value) in visited_ids:
         return value
+    if not isinstance(value, tuple):
+        visited_ids.add(id(value))
     if isinstance(value, list | tuple | deque):
         # A list that grows in each step has another length after a restore.
         keys: Any = range(-min(len(value), _MAX_ITEM_COUNT), 0)
@@ -171,7 +181,7 @@ def _map_values(path: str, value: Any, visit: _Visit, depth: int, is_attribute: 
         item = dict.get(members, key) if isinstance(members, dict) else members[key]
         if not isinstance(key, int | str):
             continue
-        result = _map_values(f"{path}[{key!r}]", item, visit, depth + 1, is_attribute)
+        result = _map_values(f"{path}[{key!r}]", item, visit, visited_ids, depth + 1, is_attribute)
         if result is not item and isinstance(members, tuple):
             items = list(members)
             items[key] = result  # type: ignore[index]

@@ -49,7 +49,15 @@ class PassReplay:
         """Continue the pass at the cursor, or raise ReplayMismatchError."""
         adapter, cursor = self.adapter, self.cursor
         if adapter.is_stateful and (read := cursor.last_read):
-            result = None if self.is_same_launch else self._verify_stateful_pass(read)
+            if self.is_same_launch:
+                result = self._load_last_state(read) or self._replay_without_state(read)
+                # A state omits the random numbers of loader processes, which a replay restores.
+                crcs = compute_field_crcs(result[1][0]) if result[1] else ()
+                has_processes = getattr(adapter.loader, "num_workers", 0)
+                if crcs == read.field_crcs or not has_processes:
+                    return result
+                del result
+            result = self._verify_stateful_pass(read)
             return result or self._load_last_state(read) or self._replay_without_state(read)
         result = adapter.reload_passes(cursor, self.is_continued)
         if adapter.is_stateful:

@@ -83,6 +83,15 @@ class LocalState:
         ):
             raise ValueError(f"parameters {sorted(renamed)} are missing from model.state_dict()")
 
+    def exclude_source(self, source: object) -> None:
+        """The data position restores a source; its entry in `state` would reopen an ended pass."""
+        if source is self._user_state:
+            self._user_state = {}
+        elif isinstance(source, Stateful) and not isinstance(self._user_state, Stateful):
+            self._managed_ids.update(
+                id(item) for item in self._user_state.values() if item is source
+            )
+
     def list_restored_objects(self) -> list[object]:
         """Return those whose members `restore_state` sets."""
         groups = [group for item in self._schedule.optimizers for group in item.param_groups]

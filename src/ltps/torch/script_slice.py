@@ -66,11 +66,37 @@ def find_carried_variables(file_name: str, line: int) -> frozenset[CarriedVariab
 
 @functools.cache
 def find_step_inputs(file_name: str, line: int) -> frozenset[AccessPath]:
-    """Return the paths from outside the innermost loop around `line` that its body trains with."""
+    """Return the paths from outside the loops around `line` that their bodies train with."""
     if not (loops := _find_loops(file_name, line)) or _has_yield(loops[-1]):
         return frozenset()
     return frozenset(
-        path for path, _ in _Slicer(_parse_file(file_name)).slice_body(loops[-1], set())
+        path
+        for loop in {loops[0], loops[-1]}
+        for path, _ in _Slicer(_parse_file(file_name)).slice_body(loop, set())
+    )
+
+
+@functools.cache
+def find_loop_results(file_name: str, line: int) -> frozenset[AccessPath]:
+    """Return what the loops around `line` compute for a `return` or a scheduler's `step`."""
+    if not (loops := _find_loops(file_name, line)) or _has_yield(loops[-1]):
+        return frozenset()
+    module = _parse_file(file_name)
+    functions = (node for node in ast.walk(module) if isinstance(node, ast.FunctionDef))
+    scope = [loops[0], *(node for node in functions if _contains_line(node, line))][-1]
+    uses = {
+        use
+        for node in ast.walk(scope)
+        if isinstance(node, ast.Return)
+        or (isinstance(node, ast.Call) and (_get_path(node.func) or ())[-1:] == ("step",))
+        if node.lineno > (loops[-1].end_lineno or 0)
+        for use in _generate_uses(node)
+    }
+    slicer = _Slicer(module)
+    slicer.slice_block(loops[:1], uses)
+    carried = slicer.uses_at_loop_head.get(loops[-1], set()) if uses else set()
+    return frozenset(
+        path for path in slicer.stores if any(_is_overlapping(path, use) for use, _ in carried)
     )
 
 

@@ -30,6 +30,7 @@ from ltps.torch.script_slice import (
     CarriedVariable,
     Store,
     find_carried_variables,
+    find_loop_results,
     find_step_inputs,
     list_advanced_iterators,
 )
@@ -40,6 +41,7 @@ _SAMPLE_SIZE = 4096
 _MODULE_SAMPLE_SIZE = 8
 """Likewise for a module's parameters, and for its buffers."""
 _MAX_TEXT_LENGTH = 64
+_MAX_SITE_COUNT = 256
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,11 +57,13 @@ class VariableRecord:
     input_crc: int = 0
     saved_values: dict[str, Any] | None = None
     """The fields of SavedValues; None if the script has run since they were read."""
+    loop_sites: tuple[tuple[int, str], ...] = ()
+    """The count and the source line of each loop that is at another line than the previous one."""
 
     def select_shared_fields(self) -> Self:
         """Return what also holds for a worker other than the one that saved the record."""
         return dataclasses.replace(
-            self, values={}, differences={}, random_states={}, saved_values=None
+            self, values={}, differences={}, random_states={}, saved_values=None, loop_sites=()
         )
 
 
@@ -100,11 +104,16 @@ class VariableMonitor:
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
         self._is_at_loop_end = False
+        self._loop_sites: tuple[tuple[int, str], ...] = ()
         self._buffer_ids: set[int] = set()
         """Of the model's persistent buffers, which may hold another worker's values."""
 
     def begin_loop(self) -> None:
         self._loop_count, self._ended_loop_step_count = self._loop_count + 1, self._step_count
+        site = ", ".join(f"line {line}" for _, line in self.generate_frames())
+        is_new_site = not self._loop_sites or site != self._loop_sites[-1][1]
+        if is_new_site and len(self._loop_sites) < _MAX_SITE_COUNT:
+            self._loop_sites += ((self._loop_count, site),)
         self._batch_iterator_ids = {
             id(self._resolve_path(frame, path))
             for frame, line in self.generate_frames()
@@ -121,6 +130,16 @@ class VariableMonitor:
             parameter_storages.update(item.untyped_storage() for item in dense)
             self._settings = ModelSettings(self._model)
             self.observe_values()
+
+    def describe_other_loop(self) -> str | None:
+        """Return how the open loop differs from the one that an unchanged script had run."""
+        saved, count = self.record, self._loop_count
+        if not self._is_restoring or saved.input_crc != self._input_crc or count > saved.loop_count:
+            return None
+        expected = [site for first_count, site in saved.loop_sites if first_count <= count]
+        if not 0 < len(expected) < _MAX_SITE_COUNT or expected[-1] == self._loop_sites[-1][1]:
+            return None
+        return f"its loop {count} is at {self._loop_sites[-1][1]}, but was at {expected[-1]}"
 
     def load_record(self, record: VariableRecord) -> None:
         self.record, self._is_restoring, self._pending_differences = record, True, {}
@@ -167,6 +186,7 @@ class VariableMonitor:
             self._settings.get_changes(),
             self._input_crc,
             vars(self._saved_values),
+            self._loop_sites,
         )
         self._is_restoring, self._is_at_loop_end, self._slots = False, is_loop_end, {}
 
@@ -229,6 +249,8 @@ class VariableMonitor:
                 has_objects = True
                 for path in paths:
                     self._add_variable_slot(frame, path)
+            for path in find_loop_results(frame.f_code.co_filename, line):
+                self._add_variable_slot(frame, path, is_result=True)
         for item in self._objects.values():
             for name, (owner, keys) in item.attributes.items():
                 value = functools.reduce(get_member, keys, owner)
@@ -246,8 +268,11 @@ class VariableMonitor:
             self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
         return descriptions
 
-    def _add_variable_slot(self, frame: FrameType, path: AccessPath) -> None:
-        slot = Slot(get_variable(frame, path[0]), functools.partial(set_variable, frame, path[0]))
+    def _add_variable_slot(
+        self, frame: FrameType, path: AccessPath, is_result: bool = False
+    ) -> None:
+        assign = functools.partial(set_variable, frame, path[0])
+        slot = Slot(get_variable(frame, path[0]), assign, "return" * is_result, is_result)
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
@@ -265,13 +290,13 @@ class VariableMonitor:
             elif member is ... or isinstance(owner, tuple):
                 break
             name = f"{name}.{key}"
-            slot = Slot(member, functools.partial(_set_member, owner, key), slot.group)
+            slot = slot._replace(value=member, assign=functools.partial(_set_member, owner, key))
         else:  # The script passes the whole object on.
             if not (slot.group or callable(slot.value) or self._is_managed(slot.value)):
                 for key in list(get_record_attributes(slot.value)):
                     self._add_slot(name, slot._replace(group=name), (key,))
         is_output = type(slot.value) is Tensor and slot.value.grad_fn is not None
-        if not (is_output or self._is_managed(slot.value)):
+        if not ((is_output and not slot.is_result) or self._is_managed(slot.value)):
             self._slots.setdefault(name, slot)
 
     def _is_managed(self, value: object) -> bool:

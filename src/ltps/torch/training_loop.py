@@ -78,6 +78,7 @@ class TrainingLoop:
             state.source = LoaderSource(
                 steps.worker_index, config.cluster.worker_count, self._substitute_initial_state
             )
+        self._local_state.exclude_source(source)
         if not steps.is_finished:
             # Under loss, a step is delivered completely only if it is known to be the last.
             needs_end = config.sync.loss_limit > 0 and not estimate_length(source)
@@ -172,6 +173,18 @@ class TrainingLoop:
                 "iterate_batches for every completed epoch again, also while trainer.is_skipping",
             )
 
+    def _check_loop_site(self, step: int) -> None:
+        """A position counts loops, so the script must pass the same ones as the earlier run."""
+        if difference := self._state.variables.describe_other_loop():
+            self.restart_for_replay(has_left_early=True)
+            fail_job(
+                self._client,
+                ExitCode.INVALID_INPUT,
+                f"the script of worker:{self._steps.worker_index} cannot reach the data position "
+                f"of step {step}: {difference}. Decide on a `break` also while is_skipping, "
+                "from `state` or from trainer.average_metrics, which repeats its earlier results",
+            )
+
     def finish_after_loops(self) -> None:
         steps = self._steps
         state = self._state
@@ -214,6 +227,7 @@ class TrainingLoop:
             elif not steps.is_step_open:
                 if start.generation != self._state.generation:
                     self._restore_generation(start)
+                self._check_loop_site(start.step)
                 if self._client.is_finish_requested(start.step):
                     steps.leave_steps()
                     continue

@@ -30,6 +30,8 @@ class Slot(NamedTuple):
     assign: Callable[[Any], None]
     group: str = ""
     """The name of the object that has this attribute; empty if the loop itself names it."""
+    is_result: bool = False
+    """Whether the script may only log it, so that another value is no reason for a warning."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -72,7 +74,7 @@ class VariableValues:
 
     def save_values(self, slots: dict[str, Slot], loop_count: int) -> SavedValues:
         saved, byte_count = SavedValues(), 0
-        for name, (value, _, group) in slots.items():
+        for name, (value, _, group, _) in slots.items():
             history = self._update_history(name, value, loop_count)
             if history.key == history.first_key and not history.weight_checksum:
                 continue
@@ -91,7 +93,7 @@ class VariableValues:
         differences = saved.unsaved.items() ^ own_unsaved.items()
         unknown = [item for item in saved.unsaved.values() if item[1] is None]
         skipped_groups = {group for group, _ in (*unknown, *(item for _, item in differences))}
-        for name, (value, assign, group) in slots.items():
+        for name, (value, assign, group, _) in slots.items():
             history = self._histories[name]
             data, is_replaced = saved.values.get(name, (history.first_data, False))
             if group in skipped_groups or data is None or data == history.data:
@@ -108,12 +110,12 @@ class VariableValues:
         """Return a description of each slot in `saved` or `other_names`, except of caches."""
         cache_groups = {group for group, _ in saved.unsaved.values() if group}
         descriptions = {}
-        for name, (value, _, group) in slots.items():
+        for name, (value, _, group, is_result) in slots.items():
             history = self._histories[name]
             was_unset = history.first_value is None or history.first_value is ...
             is_lazy = group and (was_unset or history.first_key == ("dict",))
             is_selected = name in saved.values or name in other_names or history.weight_checksum
-            if not is_selected or is_lazy or group in cache_groups:
+            if not is_selected or is_result or is_lazy or group in cache_groups:
                 continue
             if history.data:
                 is_scalar = isinstance(value, int | float | None)

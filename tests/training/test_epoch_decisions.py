@@ -1,0 +1,123 @@
+"""What a script decides between its epochs is the same after a restore, or that is refused."""
+
+import runpy
+from unittest import mock
+
+import pytest
+
+from ltps.worker.client import JobEndedError
+from tests.training.scripted_client import ScriptedClient
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+HEADER = """
+import numpy as np, torch, ltps
+from torch.utils.data import DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+torch.manual_seed(0)
+model = torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+
+def train_batch(*values):
+    client.next_record = repr((values, optimizer.param_groups[0]["lr"]))
+    trainer.step()
+"""
+PHASES = """
+state = {{"epoch_count": 0}}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    while True:
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch("first", batch)
+        if {condition}:
+            state["epoch_count"] += 1
+            if state["epoch_count"] >= 2:
+                break
+    for epoch in range(4):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch("second", epoch, batch)
+"""
+STOPPING_OBJECT = """
+class EarlyStopping:
+    count = 0
+
+    def update(self):
+        self.count += 1
+        return self.count >= 4
+
+stopping = EarlyStopping()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(9):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch)
+        if not trainer.is_skipping and stopping.update():
+            break
+"""
+RETURNED_TOTAL = """
+def train_epoch():
+    total = 0.0
+    for batch in trainer.iterate_batches(range(3)):
+        train_batch(batch)
+        total += 1 - trainer.step_index / 100
+    return total / 3
+
+scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
+with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
+    for epoch in range(6):
+        scheduler.step(train_epoch())
+"""
+LOADER_IN_STATE = """
+loader = StatefulDataLoader(range(5))
+state = {"loader": loader, "total": 0}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for epoch in range(5):
+        for index, batch in enumerate(trainer.iterate_batches(loader)):
+            train_batch(batch, state["total"])
+            state["total"] += 1
+            if index == 2:
+                break
+"""
+PROCESS_AUGMENTATION = """
+loader = StatefulDataLoader(range(6), collate_fn=lambda ids: (ids, torch.rand(1)), num_workers=1)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(loader, 2):
+        train_batch(batch)
+"""
+
+
+def train_script(tmp_path, script, faults):
+    (path := tmp_path / "train.py").write_text(HEADER + script)
+    client = ScriptedClient(faults)
+    client.fail = mock.Mock()
+    steps = client.run_script(lambda: runpy.run_path(str(path), {"client": client}, "__main__"))
+    assert "may_harm_model=True" not in str(client.events.emit.call_args_list)
+    return steps
+
+
+def assert_exact_restores(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    for step in 7, 9:
+        for faults in {step: "preemption"}, {step: "checkpoint", step + 2: "rollback"}:
+            assert train_script(tmp_path, script, faults) == expected
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        PHASES.format(condition="True"),
+        STOPPING_OBJECT,
+        RETURNED_TOTAL,
+        LOADER_IN_STATE,
+        PROCESS_AUGMENTATION,
+    ],
+    ids=["phases", "stopping_object", "returned_total", "loader_in_state", "process_augmentation"],
+)
+def test_restore_repeats_the_decisions(tmp_path, script):
+    assert_exact_restores(tmp_path, script)
+
+
+def test_restore_that_misses_the_end_of_a_phase_is_refused(tmp_path):
+    with pytest.raises(JobEndedError, match=r"its loop 3 is at line \d+, but was at line \d+"):
+        train_script(
+            tmp_path, PHASES.format(condition="not trainer.is_skipping"), {10: "preemption"}
+        )
