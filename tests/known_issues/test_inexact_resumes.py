@@ -3,6 +3,8 @@
 import pytest
 
 from ltps.config.loading import ConfigError
+from tests.known_issues.support import mark_known_issue
+from tests.support.scripts import assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import assert_exact_restores
 
 ZIPPED_LOADER = """
@@ -38,3 +40,17 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 )
 def test_restore_keeps_the_random_numbers(tmp_path, script):
     assert_exact_restores(tmp_path, script)
+
+
+INITIAL_LOSS = """
+model = UseCounts(1)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    initial_loss = (model.counts - 2).square().item()
+    for _ in trainer.iterate_batches(range(10)):
+        trainer.minimize_loss((model.counts - 2).square() / initial_loss)
+"""
+
+
+@mark_known_issue("the `with` block starts with the checkpoint's weights")
+def test_resume_keeps_a_value_that_the_initial_weights_gave(jobs):
+    assert_resume_equals_pytorch(jobs, INITIAL_LOSS, [6])

@@ -1,0 +1,27 @@
+# A restore left the script with other values
+
+**Found by** independent model testers of the client. The tests are in `tests/training`.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `state["total"] += loss.item()` after `trainer.step()` added a recomputed loss | The repeated iteration has the newer weights | A mid-iteration state holds the numbers and new arrays in the script's variables, which replace those of the repetition | `test_interrupted_iteration.py` |
+| A weight that a method overwrote, or that changed through an alias, started again; others only warned | Variables were found by their assignments, and only compared | Each plain value that the slice reads is compared with its first value, saved once it differs, and restored | `test_script_variables.py`, `test_script_objects.py` |
+| A copy of the initial weights held the checkpoint's | The `with` block has the job's parameters | An input that equals a parameter at the first loop is always saved | `test_restored_script_state.py` |
+| A rate that a LambdaLR read through a method or a module started again | The refusal followed only plain functions of one file | It follows those too. Even without a restore, such a change applied one step earlier than in PyTorch | The same |
+| An early-stopping object, or an epoch's returned total, started again | Only the innermost loop's inputs counted | Also the outermost loop's, and what reaches a `return` or a scheduler's `step` | `test_epoch_decisions.py` |
+| A resume trained a finished phase again, or skipped epochs of the next | A position only counts loops | It holds their source lines. Another line starts the replay of `state`, and is refused if that does not help | The same |
+| A `StatefulDataLoader` in `state` lost 32 of 320 samples | Undoing a skipped batch loaded its state, which continued an ended pass | The position alone restores a source | The same |
+| Its processes drew other augmentations | Its state omits their generators | If the state does not repeat the last batch, the pass is replayed | The same |
+
+[script-effects.md](script-effects.md) rejected restoring variables, because a flag without what it guards makes a right script wrong. So a group, which is the loop's
+variables or one object's attributes, is restored only if it has no differing value that is too large or not plain. A reading of a clock is never restored.
+
+**Failed attempts.** A tensor counted as a view of a parameter if its storage was not resizable, but `numpy()` makes any storage so.
+Results were named by their path from each frame, so a helper's reference to a lasting object looked new, and its counter was reset.
+
+**Cost.** Each step walks the script's variables, and copies new arrays of up to 64 KiB. A mid-iteration checkpoint of a script with `state` can hold a step's tensors.
+
+**Not fixed** (`tests/known_issues/test_inexact_resumes.py`; no attempt was made, for lack of time). A zipped loader is advanced before the generators are restored.
+A persistent validation loader draws its base seed once per process. A script's own generator is restored only in the position's loop, after that epoch's order was drawn.
+A value that is derived from the initial weights cannot be told from one that is derived from the data or the settings, which a resume may change.
+An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.
