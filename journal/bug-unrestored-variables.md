@@ -12,6 +12,8 @@
 | A resume trained a finished phase again, or skipped epochs of the next | A position only counts loops | It holds their source lines. Another line starts the replay of `state`, and is refused if that does not help | The same |
 | A `StatefulDataLoader` in `state` lost 32 of 320 samples | Undoing a skipped batch loaded its state, which continued an ended pass | The position alone restores a source | The same |
 | Its processes drew other augmentations | Its state omits their generators | If the state does not repeat the last batch, the pass is replayed | The same |
+| A shuffled loader in `zip` repeated 10 of 48 samples | It drew its order before the generators were restored | The state has their values at the loop's first batch | The same |
+| A generator that drew an epoch's order and a step's negatives failed each resume | It was restored after that order was drawn | Also at the end of the previous loop | The same |
 
 [script-effects.md](script-effects.md) rejected restoring variables, because a flag without what it guards makes a right script wrong. So a group, which is the loop's
 variables or one object's attributes, is restored only if it has no differing value that is too large or not plain. A reading of a clock is never restored.
@@ -21,7 +23,7 @@ Results were named by their path from each frame, so a helper's reference to a l
 
 **Cost.** Each step walks the script's variables, and copies new arrays of up to 64 KiB. A mid-iteration checkpoint of a script with `state` can hold a step's tensors.
 
-**Not fixed** (`tests/known_issues/test_inexact_resumes.py`; no attempt was made, for lack of time). A zipped loader is advanced before the generators are restored.
-A persistent validation loader draws its base seed once per process. A script's own generator is restored only in the position's loop, after that epoch's order was drawn.
+**Not fixed** (`tests/known_issues/test_inexact_resumes.py`; no attempt was made, for lack of time).
+A persistent validation loader draws its base seed once per process.
 A value that is derived from the initial weights cannot be told from one that is derived from the data or the settings, which a resume may change.
 An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.

@@ -1,26 +1,9 @@
 """An unchanged, seeded script must train the same steps after a restore."""
 
-import pytest
-
-from ltps.config.loading import ConfigError
 from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import assert_exact_restores
 
-ZIPPED_LOADER = """
-first, second = (DataLoader(range(5), shuffle=True) for _ in range(2))
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(3):
-        for batch, other in zip(trainer.iterate_batches(first), second):
-            train_batch(batch, other)
-"""
-OWN_GENERATOR = """
-generator = np.random.default_rng(0)
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(3):
-        for batch in trainer.iterate_batches(generator.permutation(5).tolist()):
-            train_batch(batch, generator.random())
-"""
 PERSISTENT_VALIDATION = """
 held_out = DataLoader(range(2), num_workers=1, persistent_workers=True)
 with ltps.torch.Trainer(model, optimizer) as trainer:
@@ -32,14 +15,9 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, ConfigError), reason="other random numbers")
-@pytest.mark.parametrize(
-    "script",
-    [ZIPPED_LOADER, OWN_GENERATOR, PERSISTENT_VALIDATION],
-    ids=["zipped_loader", "own_generator", "persistent_validation"],
-)
-def test_restore_keeps_the_random_numbers(tmp_path, script):
-    assert_exact_restores(tmp_path, script)
+@mark_known_issue("the loader draws its base seed once per process")
+def test_skipped_persistent_loader_keeps_the_random_numbers(tmp_path):
+    assert_exact_restores(tmp_path, PERSISTENT_VALIDATION)
 
 
 INITIAL_LOSS = """

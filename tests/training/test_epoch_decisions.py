@@ -1,5 +1,6 @@
 """What a script decides between its epochs is the same after a restore, or that is refused."""
 
+import re
 import runpy
 from unittest import mock
 
@@ -83,6 +84,29 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for batch in trainer.iterate_batches(loader, 2):
         train_batch(batch)
 """
+ZIPPED_LOADER = """
+first, second = (DataLoader(range(5), shuffle=True) for _ in range(2))
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch, other in zip(trainer.iterate_batches(first), second):
+            train_batch(batch, other)
+"""
+OWN_GENERATOR = """
+generator = np.random.default_rng(0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(generator.permutation(5).tolist()):
+            train_batch(batch, generator.random())
+"""
+LAST_LOSS = """
+scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
+with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
+    for epoch in range(5):
+        for batch in trainer.iterate_batches(range(3)):
+            loss = torch.tensor(9.0 - epoch - 2 * batch)
+            train_batch(batch)
+        scheduler.step(loss.item())
+"""
 
 
 def train_script(tmp_path, script, faults):
@@ -96,28 +120,31 @@ def train_script(tmp_path, script, faults):
 
 def assert_exact_restores(tmp_path, script):
     expected = train_script(tmp_path, script, {})
-    for step in 7, 9:
+    for step in 6, 7, 9:
         for faults in {step: "preemption"}, {step: "checkpoint", step + 2: "rollback"}:
             assert train_script(tmp_path, script, faults) == expected
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        PHASES.format(condition="True"),
-        STOPPING_OBJECT,
-        RETURNED_TOTAL,
-        LOADER_IN_STATE,
-        PROCESS_AUGMENTATION,
-    ],
-    ids=["phases", "stopping_object", "returned_total", "loader_in_state", "process_augmentation"],
-)
+SCRIPTS = {
+    "phases": PHASES.format(condition="True"),
+    "stopping_object": STOPPING_OBJECT,
+    "returned_total": RETURNED_TOTAL,
+    "last_loss": LAST_LOSS,
+    "loader_in_state": LOADER_IN_STATE,
+    "process_augmentation": PROCESS_AUGMENTATION,
+    "zipped_loader": ZIPPED_LOADER,
+    "own_generator": OWN_GENERATOR,
+}
+
+
+@pytest.mark.parametrize("script", SCRIPTS.values(), ids=list(SCRIPTS))
 def test_restore_repeats_the_decisions(tmp_path, script):
     assert_exact_restores(tmp_path, script)
 
 
 def test_restore_that_misses_the_end_of_a_phase_is_refused(tmp_path):
-    with pytest.raises(JobEndedError, match=r"its loop 3 is at line \d+, but was at line \d+"):
+    with pytest.raises(JobEndedError) as error:
         train_script(
             tmp_path, PHASES.format(condition="not trainer.is_skipping"), {10: "preemption"}
         )
+    assert re.search(r"loop 3 is at line \d+, but was at line \d+", error.value.outcome.reason)

@@ -16,6 +16,7 @@ from collections.abc import Callable, Generator, Iterator
 from types import FrameType
 from typing import Any, TypeVar
 
+from ltps.torch.random_state import GeneratorSet, States
 from ltps.torch.script_slice import is_in_loop_without_yield
 
 T = TypeVar("T")
@@ -48,6 +49,8 @@ class LoopCounters:
         self.is_advancing = False
         self.is_replaced = False
         """Whether a later call of `iterate_batches` has started its loop."""
+        self.first_random_states: States = {}
+        """At the loop's first batch, after which a zipped loader draws its order."""
         self._iterator = weakref.ref(iterator)
         self._has_wrappers: bool | None = None
         self._chain: list[Any] = []
@@ -69,12 +72,14 @@ class LoopCounters:
         """Pass `count` placeholders through the wrappers. Return False if they end first."""
         if count <= 0 or not self.has_wrappers():
             return True
+        states = {} if self.count or self.advanced_count else self.first_random_states
         self.advanced_count += count
         outermost, self.is_advancing = self._find_chain()[-1], True
         for counter in self._outer_counters:
             _map_index(counter).value += count
         try:
-            return all(next(outermost, self) is not self for _ in range(count))
+            with GeneratorSet().substitute_states(states):
+                return all(next(outermost, self) is not self for _ in range(count))
         finally:
             self.is_advancing = False
 

@@ -71,6 +71,8 @@ class _TrainerValues:
     ended_counts: EndedCounts
     iterations: _Iterations | None
     """Only if `is_mid_iteration`."""
+    first_random_states: States
+    """Those of LoopCounters."""
 
 
 class LoopState:
@@ -112,6 +114,7 @@ class LoopState:
         self._was_single_loop = True
         self._was_mid_iteration = False
         self._iterations = _Iterations()
+        self._first_random_states: States = {}
         self._encode_earlier_state: Callable[[], tuple[bytes, list[Any]]] | None = None
         """The script's `state` at the start of `_iterations`."""
         self._results = IterationResults(self.variables.generate_frames)
@@ -145,6 +148,7 @@ class LoopState:
             self.later_means,
             self.pending_counts or self._get_ended_counts(),
             self._iterations if is_mid_iteration else None,
+            self._first_random_states,
         )
         earlier = self._encode_earlier_state if is_mid_iteration else None
         encode = self._local_state.take_snapshot(self.next_step, values, earlier)
@@ -178,6 +182,9 @@ class LoopState:
         ):
             self._iterations = _Iterations(self.next_step, 0, self._generators.get_states())
             self._encode_earlier_state = self._local_state.copy_user_values()
+        if (counters := self.counters) and not (counters.count or counters.advanced_count):
+            is_zipped = counters.has_wrappers()
+            self._first_random_states = self._iterations.random_states if is_zipped else {}
         self._iterations = dataclasses.replace(self._iterations, count=self._iterations.count + 1)
 
     def record_loss(self, loss: float | None) -> None:
@@ -267,6 +274,7 @@ class LoopState:
         self._iterations = _Iterations(**values.get("iterations") or {})
         earlier = values.get("earlier_state")
         self._encode_earlier_state = earlier and (lambda: earlier)
+        self._first_random_states = values.get("first_random_states", {}) if is_own else {}
         self._select_results = lambda _: values.get("results", {})
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
@@ -337,6 +345,7 @@ class LoopState:
         source, counters, self._was_mid_iteration = self.source, self.counters, False
         assert source and counters
         repeat_count, is_counted = self._iterations.count, counters.has_wrappers()
+        counters.first_random_states = self._first_random_states
         if isinstance(source, FunctionSource):
             generators, states = self._generators, self._generators.get_states()
             batches = source.reload_batch(self.next_step - 1)
@@ -390,6 +399,7 @@ class LoopState:
         if isinstance(source, FunctionSource):
             self._was_mid_iteration = False
             omitted_count = self._count_omitted_steps(counters)
+            counters.first_random_states = self._first_random_states if omitted_count else {}
             if not counters.advance_wrappers(omitted_count - 1):
                 yield END_OF_COUNT
             elif (omitted_count and not counters.has_yielded) or lacks_objects:
@@ -406,6 +416,7 @@ class LoopState:
                 return False
             count = position.loop_batch_count - counters.ended_batch_count
             if count > 0 and self._was_single_loop and counters.has_wrappers():
+                counters.first_random_states = self._first_random_states
                 if not counters.advance_wrappers(count - 1):
                     yield END_OF_COUNT
                 yield from self._yield_sample(source.generate_sample())
@@ -461,7 +472,10 @@ class LoopState:
         state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()
         self.is_skipping = True
         self._local_state.restore_state(state)
-        yield from samples
+        for sample in samples:
+            if (counters := self.counters) and not (counters.count or counters.advanced_count):
+                self._generators.set_states(counters.first_random_states)
+            yield sample
         self._local_state.restore_state(state)
 
     def _has_generator(self, generator: object) -> bool:

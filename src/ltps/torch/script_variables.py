@@ -59,11 +59,19 @@ class VariableRecord:
     """The fields of SavedValues; None if the script has run since they were read."""
     loop_sites: tuple[tuple[int, str], ...] = ()
     """The count and the source line of each loop that is at another line than the previous one."""
+    previous_random_states: States = dataclasses.field(default_factory=dict)
+    """At the end of the previous loop, after which the script may have drawn this loop's order."""
 
     def select_shared_fields(self) -> Self:
         """Return what also holds for a worker other than the one that saved the record."""
         return dataclasses.replace(
-            self, values={}, differences={}, random_states={}, saved_values=None, loop_sites=()
+            self,
+            values={},
+            differences={},
+            random_states={},
+            saved_values=None,
+            loop_sites=(),
+            previous_random_states={},
         )
 
 
@@ -152,7 +160,12 @@ class VariableMonitor:
         if is_loop_end:
             self._ended_loop_step_count = self._step_count
         if self._is_restoring and self._loop_count < saved.loop_count:
+            if self._loop_count == saved.loop_count - 1 and saved.previous_random_states:
+                self._read_values()
+                self._load_generators(saved.previous_random_states)
             return
+        is_same_loop = self._loop_count == saved.loop_count
+        previous_states = saved.previous_random_states if is_same_loop else saved.random_states
         is_comparable = self._is_restoring and self._loop_count == saved.loop_count
         if is_comparable and saved.settings is not None:
             self._settings.load_changes(saved.settings, saved.input_crc != self._input_crc)
@@ -161,12 +174,6 @@ class VariableMonitor:
             saved_values = SavedValues(**saved.saved_values)
             self._values.restore_values(self._slots, self._loop_count, saved_values)
             values = self._read_values()
-        generators = {
-            name: generator
-            for item in self._objects.values()
-            for name, generator in item.generators.items()
-            if not self._is_restored_generator(generator)
-        }
         if is_comparable:
             actual = self._describe_slots(saved.values.keys()) | values
             self._pending_differences = {
@@ -176,19 +183,32 @@ class VariableMonitor:
                 and (self._variables[name].is_used_after_loop or not is_loop_end)
                 and name not in saved.differences
             }
-            for name in generators.keys() & saved.random_states.keys():
-                set_generator_state(generators[name], saved.random_states[name])
+            self._load_generators(saved.random_states)
         self.record = VariableRecord(
             self._loop_count,
             values,
             saved.differences,
-            {name: get_generator_state(item) for name, item in generators.items()},
+            {name: get_generator_state(item) for name, item in self._get_generators().items()},
             self._settings.get_changes(),
             self._input_crc,
             vars(self._saved_values),
             self._loop_sites,
+            previous_states,
         )
         self._is_restoring, self._is_at_loop_end, self._slots = False, is_loop_end, {}
+
+    def _get_generators(self) -> dict[str, Any]:
+        return {
+            name: generator
+            for item in self._objects.values()
+            for name, generator in item.generators.items()
+            if not self._is_restored_generator(generator)
+        }
+
+    def _load_generators(self, states: States) -> None:
+        for name, generator in self._get_generators().items():
+            if name in states:
+                set_generator_state(generator, states[name])
 
     def get_record(self, is_final: bool) -> VariableRecord:
         """`is_final` is that of the snapshot, which the code after the last loop then precedes."""
