@@ -57,8 +57,8 @@ class PassReplay:
                 if crcs == read.field_crcs or not has_processes:
                     return result
                 del result
-            result = self._verify_stateful_pass(read)
-            return result or self._load_last_state(read) or self._replay_without_state(read)
+            replay = self._verify_stateful_pass(read)
+            return replay or self._load_last_state(read) or self._replay_without_state(read)
         result = adapter.reload_passes(cursor, self.is_continued)
         if adapter.is_stateful:
             adapter.digest = cursor.digest or adapter.digest
