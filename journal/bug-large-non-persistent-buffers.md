@@ -7,7 +7,7 @@
 **Cause.** They travel in worker 0's initial state, which omitted those beyond a fixed budget, and all of them if the state was full.
 
 **Fix.** They use all that the state's 32 MiB have left. The others travel as digests, and a worker that has built other values is refused
-by the buffer's name. Large buffers are usually constants, which pass. Adopted values are no longer dropped from a full state; they count toward its limit.
+by the buffer's name. Large buffers are usually constants, which pass. A job with one worker compares none, since that refused its restart. Adopted values are no longer dropped from a full state; they count toward its limit.
 
 **Not built.** A transfer of any size. Each worker's checkpointed state would need the adopted values too, and a frozen parameter does all that already.
 

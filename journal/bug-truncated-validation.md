@@ -6,9 +6,12 @@
 
 **Cause.** A worker survives the signal, and only the source of `iterate_batches` was checked for it.
 
-**Fix.** If a worker has had child processes and a signal has arrived since its last step, `average_metrics` does not return. The stop
-checkpoint has the state from before the validation, so the resume repeats it. If the job does not end within the hang timeout, the script restarts.
+**Fix.** If a worker has had child processes and a signal has arrived, the `average_metrics` of a validation does not return. The stop
+checkpoint has the state from before the validation, so the resume repeats it. If the launcher has got no signal, the script restarts.
 
-**Cost.** A mean waits 0.2 s if a child process has ended since the last step, since the signal may have reached that first.
+**Failed attempt.** A model tester showed three faults of the first version. It ignored a signal before the last step, although a process may be older. It stalled
+for the hang timeout after a signal to one worker alone. One unreaped child delayed every mean.
+
+**Cost.** A validation's mean waits 0.2 s if a child process has ended since the last one, since the signal may have reached that first.
 
 **Test.** `test_validation_that_a_stop_signal_has_truncated_is_repeated` in tests/training/test_selected_means.py.

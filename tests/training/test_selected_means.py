@@ -53,7 +53,13 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
         assert is_refused()
         average(features)
         assert is_refused()
+        torch.compile(average, backend="eager")(features)
+        assert is_refused()
 
+        torch.compile(model, backend="eager")(average(features))
+        assert not is_refused()
+        torch.func.functional_call(model, model.state_dict(), features)
+        assert not is_refused()
         model(average(features))  # As for a teacher.
         assert not is_refused()
         copy.deepcopy(model)(features)
@@ -153,20 +159,25 @@ def test_final_validation_of_a_rerun_has_the_buffers_and_state_of_the_first_run(
     assert event["values"] == {"batch_count": 7, "epoch_count": 5, "score": 7}
 
 
-def test_validation_that_a_stop_signal_has_truncated_is_repeated(jobs):
-    script = """
+@pytest.mark.parametrize("is_in_step", [False, True])
+def test_validation_that_a_stop_signal_has_truncated_is_repeated(jobs, is_in_step):
+    script = f"""
     import subprocess
+
+    def read_labels():
+        command = 'echo 1; [ -z "$STOPS" ] || kill -TERM 0; echo 0'
+        return subprocess.run(command, shell=True, capture_output=True).stdout.split()
 
     model = UseCounts(1)
     with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
         for epoch in range(2):
-            for _ in trainer.iterate_batches(range(3)):
+            for index in trainer.iterate_batches(range(3)):
+                labels = read_labels() if {is_in_step} and index == 2 else None
                 trainer.minimize_loss(model(0))
             if not trainer.is_skipping:
-                command = 'echo 1; [ -z "$STOPS" ] || kill -TERM 0; echo 0'
-                output = subprocess.run(command, shell=True, capture_output=True).stdout
+                labels = labels or read_labels()
                 model.eval()
-                trainer.average_metrics({"score": min(map(int, output.split()))})
+                trainer.average_metrics(dict(score=min(map(int, labels))))
     """
     job_file = write_job(jobs, script, SETTINGS | SINGLE_WORKER)
     job = jobs.run_job(job_file, ExitCode.TERMINATED, environment={"STOPS": "1"})

@@ -7,6 +7,7 @@ import torch
 from torch import Tensor, nn
 
 from ltps.tensors.model import get_plain_name
+from ltps.worker.client import get_current_client, has_current_client
 
 _ENTRY_BYTES = 256
 """Exceeds what the encoding adds to a buffer's name and values."""
@@ -31,7 +32,7 @@ class NonPersistentBuffers:
         for name, buffer in sorted(buffers.items(), key=lambda item: item[1].nbytes):
             if (free_byte_count := free_byte_count - buffer.nbytes) >= 0:
                 copies[name] = _copy_bytes(buffer)
-            else:
+            elif has_current_client() and get_current_client().config.cluster.worker_count > 1:
                 digests[name] = buffer.nbytes, _compute_digest(buffer)
         values.update(non_persistent_buffers=copies, non_persistent_digests=digests)
 

@@ -380,7 +380,7 @@ class Trainer:
         if self.is_skipping:
             self._validation.reset_validation()
             return self._steps.state.replay.take_means(scalars)
-        self._validation.discard_truncated_validation()
+        self._validation.discard_truncated_validation(scalars)
         self._validation.begin_pause()
         self._averager.begin_averaging()
         self._validation.check_metrics(scalars)

@@ -14,6 +14,7 @@ class ValidatedWeights:
         self.metric_name = metric_name
         self._model = model
         self._replica = replica
+        self._parameters = dict(model.named_parameters())
         self._parameter_ids = set(map(id, model.parameters()))
         self._module_types = {type(module) for module in model.modules()}
         self.reset_validation()
@@ -62,11 +63,18 @@ class ValidatedWeights:
 
     def _has_other_values(self) -> bool:
         """`torch.func.functional_call` replaces the Parameters themselves."""
-        is_replaced = not self._parameter_ids.issuperset(map(id, self._model.parameters()))
-        return is_replaced or self._replica.has_other_values()
+        for name, parameter in self._model.named_parameters():
+            own = self._parameters.get(name)
+            if id(parameter) not in self._parameter_ids and (
+                own is None or isinstance(own, RemoteWeight) or not own.equal(parameter.to(own))
+            ):
+                return True
+        return self._replica.has_other_values()
 
     def _has_run_modified_copy(self) -> bool:
         """Return whether a module has run that differs from the model's only in its values."""
+        if any(item._compiled_call_impl for item in self._model.modules()):
+            return False  # After `Module.compile`, the model may have run too.
         for module in self._other_modules.values():
             for name, parameter in module.named_parameters(recurse=False):
                 if id(parameter) in self._parameter_ids:

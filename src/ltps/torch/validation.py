@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch._dynamo.eval_frame import OptimizedModule
 from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.utils.hooks import RemovableHandle
 
@@ -16,7 +17,7 @@ from ltps.control.clock import get_hang_timeout
 from ltps.logs.script_events import ScriptPaused
 from ltps.torch.remote_table import lookup_lock
 from ltps.torch.validated_weights import ValidatedWeights
-from ltps.worker.child_processes import StopSignalMonitor
+from ltps.worker.child_processes import StopSignalMonitor, is_launcher_stopping
 from ltps.worker.client import WorkerClient
 
 _MIN_LOGGED_PAUSE_S = 0.02
@@ -51,7 +52,8 @@ class ValidationMonitor:
         self._on_training_pass = on_training_pass
         self._process_id = os.getpid()
         """A loader process inherits the hook."""
-        self._signals = StopSignalMonitor()
+        self._script_signals = StopSignalMonitor()
+        self._step_signals = StopSignalMonitor()
         """Since the last step."""
         self._pause_start: float | None = None
         self._step_end: float | None = None
@@ -85,21 +87,29 @@ class ValidationMonitor:
         self._step_end = None
 
     def record_step_end(self) -> None:
-        self._step_end, self._signals = time.monotonic(), StopSignalMonitor()
+        self._step_end, self._step_signals = time.monotonic(), StopSignalMonitor()
         self.reset_validation()
 
     def reset_validation(self) -> None:
         if self._weights:
             self._weights.reset_validation()
 
-    def discard_truncated_validation(self) -> None:
+    def discard_truncated_validation(self, values: dict[str, float]) -> None:
         """Do not return if a stop signal may have ended a process that the validation has read.
 
         The job's checkpoint then precedes the validation, so that a resume repeats it.
         """
-        if self._signals.is_result_suspect():
-            self._client.wait_for_job_end(get_hang_timeout(self._client.config))
-            self._client.restart_script()  # The signal has not stopped the job or this host.
+        client = self._client
+        is_best = client.config.checkpoint.best_metric in values
+        # A validation may read a process of any age. A mean of the loss lets the steps continue.
+        has_validated = is_best or self._pause_start is not None or not self._model.training
+        if has_validated:
+            self._script_signals.wait_after_child_exit()
+        if (self._script_signals if has_validated else self._step_signals).is_data_suspect():
+            client.wait_for_job_end(client.config.cluster.failure_timeout_s)
+            if is_launcher_stopping():
+                client.wait_for_job_end(get_hang_timeout(client.config))
+            client.restart_script()  # The signal has not stopped the job or this host.
 
     def check_metrics(self, values: dict[str, float]) -> None:
         if self._weights:
@@ -109,7 +119,9 @@ class ValidationMonitor:
         self._client.script_clock.forward_pass_count += 1
         is_trained = self._is_step_open() and self._model.training and torch.is_grad_enabled()
         if self._weights and not is_trained:
-            self._weights.record_pass(module, id(module) in self._module_ids)
+            # A compiled module's submodules run no hook.
+            for item in module.modules() if isinstance(module, OptimizedModule) else [module]:
+                self._weights.record_pass(item, id(item) in self._module_ids)
         if torch.is_grad_enabled() and id(module) not in self._module_ids:
             return  # A loss function, or a data loader's transform.
         if self._is_step_open() and (self._model.training or torch.is_grad_enabled()):

@@ -24,6 +24,15 @@ SIGNAL_DELAY_S = 0.2
 
 _stop_signal_time = ctypes.c_double.from_buffer(mmap.mmap(-1, 8))
 """Shared by a launcher's processes, since a script may replace its own signal handlers."""
+_launcher_signal_time = ctypes.c_double.from_buffer(mmap.mmap(-1, 8))
+
+
+def record_launcher_signal() -> None:
+    _launcher_signal_time.value = time.monotonic()
+
+
+def is_launcher_stopping() -> bool:
+    return _launcher_signal_time.value > 0
 
 
 def record_stop_signal() -> None:
@@ -40,6 +49,7 @@ class StopSignalMonitor:
         self._start_time = time.monotonic()
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         self._has_waited = False
+        self._known_exits: tuple[object, object] = self._child_usage, None
 
     def is_data_suspect(self) -> bool:
         """Return whether a signal since the start may have corrupted the data that is read now."""
@@ -53,13 +63,14 @@ class StopSignalMonitor:
             time.sleep(SIGNAL_DELAY_S)
         return _stop_signal_time.value > self._start_time
 
-    def is_result_suspect(self) -> bool:
-        """Like `is_data_suspect`. If a child has ended, wait for a signal that reached it first."""
+    def wait_after_child_exit(self) -> None:
+        """If a child has ended since the last call, wait for a signal that has reached it first."""
+        usage, zombie = resource.getrusage(resource.RUSAGE_CHILDREN), None
         with contextlib.suppress(ChildProcessError):
-            is_reaped = resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
-            if is_reaped or os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                self.is_end_suspect()
-        return self.is_data_suspect()
+            zombie = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        exits, self._known_exits = self._known_exits, (usage, zombie)
+        if exits != self._known_exits:
+            time.sleep(SIGNAL_DELAY_S)
 
     def _has_had_children(self) -> bool:
         try:
