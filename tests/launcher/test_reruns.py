@@ -268,7 +268,8 @@ def test_best_checkpoint_is_not_exported_from_a_minority_of_the_stores(jobs, tmp
 
 
 def test_restart_under_plain_python_keeps_its_own_log(tmp_path):
-    (path := tmp_path / "train.py").write_text(create_script("source = range(3)"))
+    script = create_script("source = range(8)", "time.sleep(0.5)")  # It logs before the deletion.
+    (path := tmp_path / "train.py").write_text(script)
     for value in "01":
         environment = os.environ | {"LTPS_OUTPUT_DIRECTORY": "output", "LTPS_RESTART": value}
         command = [sys.executable, path]

@@ -27,12 +27,13 @@ class StorageHosts:
         (directory := self._jobs.directory / f"faults-{name}").mkdir(exist_ok=True)
         return directory / fault
 
-    def start_hosts(self, names=None, **options):
+    def start_hosts(self, names=None, *flags, **options):
         for name in names or self._server_counts:
             fault_directory = str(self.get_fault_path(name, ""))
             self.launchers[name] = self._jobs.start_node(
                 self._job_file,
                 name,
+                *flags,
                 worker_count=3 * (name == "a"),
                 server_count=self._server_counts[name],
                 run_coordinator=name == "a",

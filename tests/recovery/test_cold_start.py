@@ -116,6 +116,8 @@ def test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_mi
         assert "has returned to an earlier state" in job.read_output()
         assert len(job.read_events("generation_started")) == 1
         hosts.kill_hosts()
+    job = hosts.start_hosts("ac", "--resume", overrides=SHORT_WAIT)
+    assert wait_for_next_event(job, "generation_started", start)["first_step"] >= old_step
 
 
 def test_launch_on_an_empty_disk_waits_for_the_other_host(jobs):

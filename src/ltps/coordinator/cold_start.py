@@ -22,7 +22,7 @@ def check_stores(cluster: Cluster) -> str | None:
     missing_count = max(expected_count - len(servers), len(absent_slots))
     state = f"{len(servers)} of {len(servers) + missing_count} servers are running"
     wait_reason = f"{state}; the others may hold the newest checkpoint"
-    if not is_restart:
+    if not (is_restart or cluster.run.request.is_resume_forced):
         _check_reverted_stores(cluster, reports, wait_reason if missing_count else None)
     witnessed_ids = {report.store_id for report in reports if report.is_witnessed}
     record, has_majority = catalog.record, catalog.has_majority(servers)
@@ -53,9 +53,8 @@ def _check_reverted_stores(
     other_ids = {report.store_id for report in reports} - lost_ids.keys()
     if not (record and lost_ids) or record.shows_saved_manifest(other_ids):
         return
-    # A backup of all stores does not return by accident.
-    if not wait_reason and (cluster.run.request.is_resume_forced or not other_ids):
-        return
+    if not (wait_reason or other_ids):
+        return  # A backup of all stores does not return by accident.
     names = format_names(
         f"{member.peer.name} on host {member.slot.host_id}"
         for member, report in list_voting_stores(cluster.servers)
@@ -65,6 +64,7 @@ def _check_reverted_stores(
         f"the disk of {names} has returned to an earlier state, and no running store has the "
         f"checkpoint at {max(lost_ids.values())} that it held"
     )
+    remedy = "pass --resume to accept an older one"
     if wait_reason:
-        raise RecoveryBlockedError(f"{reason}: {wait_reason}", ExitCode.CHECKPOINT_LOST)
-    raise JobError(ExitCode.CHECKPOINT_LOST, f"{reason}; pass --resume to accept an older one")
+        raise RecoveryBlockedError(f"{reason} ({wait_reason}); {remedy}", ExitCode.CHECKPOINT_LOST)
+    raise JobError(ExitCode.CHECKPOINT_LOST, f"{reason}; {remedy}")
