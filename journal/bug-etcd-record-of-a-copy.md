@@ -11,7 +11,7 @@ launch on a copy made the original exit with 6.
 had blocked the later `--resume`. A record whose run is in a sibling directory belongs to that directory. With `--resume`, a record
 is ignored if it has another output directory for any coordinator than this host and its collected checkpoint know. Comparing only the leader's had failed under a standby.
 
-A deleted night looked like the loss of all disks. The record now has the id in `.ltps-id` beside the output directory, which a deletion keeps and a new disk lacks. A device and inode number was rejected:
+A deleted night looked like the loss of all disks. The record now has the id in `.ltps-id` beside each coordinator's output directory, which a deletion keeps and a new disk lacks. A device and inode number was rejected:
 it differs between the clients of a shared file system, and is equal on clones of a machine image.
 
 **Cost.** The original of a copy that was launched later needs `--resume`: without it, that directory cannot be told from an outdated copy. A night whose parent directory is gone too, or that was deleted

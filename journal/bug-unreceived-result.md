@@ -12,11 +12,14 @@
 
 The coordinator also sends the result to silent launchers, so a paused host usually finds it in its socket and exits with the job's code.
 
+**Failed attempt.** The first fix acknowledged a host's own exit code as the job's failure, so SIGTERM on a host without a coordinator ended the last evaluation's job with 143. A second model tester found that.
+A host that leaves without the result now reports only the failure of its scripts.
+
 **Rejected.** Reporting earlier without delaying the evaluation only narrows the race. Running the final code of a host that is lost *within* that code again, in the same launch, was not built:
 it needs a generation with all workers, so the scripts that have completed would repeat their effects, such as publishing a model, without anyone asking for it. That job still exits with 1,
 and the same command completes it.
 
 **Cost.** With `ltps node`, the final script code and the last evaluation no longer overlap. A spare host that misses the result waits for the stall timeout, and exits with 5 although the job may have succeeded.
 
-**Tests.** The last one of tests/launcher/test_final_script_code.py, `test_outcome_of_an_earlier_night_does_not_end_the_next` in test_nights.py,
+**Tests.** The last two of tests/launcher/test_final_script_code.py, `test_outcome_of_an_earlier_night_does_not_end_the_next` in test_nights.py,
 `test_stop_signal_ends_a_final_download_that_waits_for_a_coordinator` in test_node.py and `test_slow_rerun_after_the_stop_time_runs_the_final_script_code` in test_reruns.py.

@@ -7,6 +7,7 @@ import pytest
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
 from tests.support.scripts import (
+    SCRIPT_HEADER,
     STOP_AT_MARKER,
     continue_script,
     wait_for_script,
@@ -121,3 +122,18 @@ def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_
         marker_path.touch()
         job.wait_for_exit(ExitCode.FAILED)
         assert host.wait_for_exit(None) != ExitCode.FINISHED
+
+
+def test_host_that_is_preempted_during_the_last_evaluation_does_not_fail_the_job(jobs):
+    is_last = "ltps.evaluation.open_checkpoint().path.parent.name == 'pending-model'"
+    evaluation = f"import ltps.evaluation\nif {is_last}: wait_for_fault()"
+    (jobs.directory / "evaluate.py").write_text(SCRIPT_HEADER + evaluation)
+    settings = {"job.step_count": 2, "job.evaluation_script": "evaluate.py"}
+    job_file = write_job(jobs, create_script(), settings)
+    job, second = start_first_host(jobs, job_file, 1), start_second_host(jobs, job_file)
+    wait_for_script(jobs, job)
+    second.process.terminate()
+    second.wait_for_exit(ExitCode.TERMINATED)
+    continue_script(jobs)
+    job.wait_for_exit()
+    assert (job.load_model()["weight"] == 2).all()

@@ -27,6 +27,13 @@ checkpoint = open_checkpoint()
 assert checkpoint.step != {failing_step}
 checkpoint.log_metrics({{"score": {score}}})
 """
+LATE_LAUNCHER = """
+import glob, os, sys, time
+
+if "ltps.launcher.foreground_host" in sys.orig_argv and os.environ["LTPS_RESTART"] == "1":
+    while len(glob.glob("output/logs/worker-*")) < 2:
+        time.sleep(0.02)
+"""
 PEAK_AT_STEP_2 = "if batch == 2: trainer.average_metrics({'score': 1.0})"
 
 
@@ -268,10 +275,11 @@ def test_best_checkpoint_is_not_exported_from_a_minority_of_the_stores(jobs, tmp
 
 
 def test_restart_under_plain_python_keeps_its_own_log(tmp_path):
-    script = create_script("source = range(8)", "time.sleep(0.5)")  # It logs before the deletion.
-    (path := tmp_path / "train.py").write_text(script)
+    (path := tmp_path / "train.py").write_text(create_script("source = range(3)"))
+    (tmp_path / "sitecustomize.py").write_text(LATE_LAUNCHER)
     for value in "01":
         environment = os.environ | {"LTPS_OUTPUT_DIRECTORY": "output", "LTPS_RESTART": value}
+        environment["PYTHONPATH"] = str(tmp_path)
         command = [sys.executable, path]
         subprocess.run(command, cwd=tmp_path, env=environment, check=True, timeout=TIMEOUT_S)
     assert len(list(tmp_path.glob("output/logs/worker-*"))) == 1

@@ -91,10 +91,10 @@ class RunRecord(msgspec.Struct, frozen=True):
     partition_arguments: dict[int, str] = {}
     """Their prefixes by partition, if they differ and not every worker can read every partition."""
     output_directory: str = ""
-    parent_id: str | None = None
-    """With etcd: identifies the directory that contains `output_directory`."""
     coordinator_directories: dict[int, str] = {}
     """The output directory with which each coordinator last took part."""
+    parent_ids: dict[int, str | None] = {}
+    """With etcd: identify the directories that contain those."""
     step_count: int | None = None
     parent: ParentRun | None = None
     restart_id: str | None = None

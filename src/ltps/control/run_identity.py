@@ -29,6 +29,8 @@ class HostDescription(msgspec.Struct, frozen=True):
     logged_saved_step: int | None = None
     logged_restart_id: str | None = None
     """Of the `--restart` that began the run of `logged_saved_step`."""
+    parent_id: str | None = None
+    """See `RunRecord.parent_ids`."""
     worker_count: int = 0
     """The workers that the launcher starts by itself. On request, it starts as many more."""
 

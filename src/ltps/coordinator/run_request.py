@@ -23,8 +23,6 @@ class RunRequest(msgspec.Struct, frozen=True):
     logged_saved_step: int | None = None
     """The newest saved step in the logs of earlier launches. It forbids a start at step 0."""
     output_directory: str = ""
-    parent_id: str | None = None
-    """See RunRecord."""
     step_count: int | None = None
     local_run: RunRecord = RunRecord()
     """Stands in if the stores have no record of the run, as after an upgrade or an import."""

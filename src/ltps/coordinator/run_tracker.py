@@ -135,7 +135,7 @@ class RunTracker:
             if stop:
                 self.repeated_request = FinishRequested(stop.step, stop.reason)
         request = self.request
-        catalog.update_run(output_directory=request.output_directory, parent_id=request.parent_id)
+        catalog.update_run(output_directory=request.output_directory)
         if not (manifest and self.awaits_stop):
             catalog.update_run(step_count=request.step_count)
         self._record_directories()
@@ -255,14 +255,13 @@ class RunTracker:
     def _record_directories(self) -> None:
         hosts = [member.registration.host for member in self._membership.get_members("launcher")]
         hosts += [self.request.host_run.description] if self.request.host_run else []
-        recorded = self._catalog.run.coordinator_directories
-        directories = recorded | {
-            host.coordinator_index: host.resolved_directory
-            for host in hosts
-            if host and host.coordinator_index is not None
-        }
-        if directories != recorded:
-            self._catalog.update_run(coordinator_directories=directories)
+        run = self._catalog.run
+        directories, parent_ids = dict(run.coordinator_directories), dict(run.parent_ids)
+        for host in hosts:
+            if host and (index := host.coordinator_index) is not None:
+                directories[index], parent_ids[index] = host.resolved_directory, host.parent_id
+        if (directories, parent_ids) != (run.coordinator_directories, run.parent_ids):
+            self._catalog.update_run(coordinator_directories=directories, parent_ids=parent_ids)
 
     def _mark_score_outdated(self, best: BestRecord | None) -> None:
         """A launcher then evaluates the best checkpoint again, before any other."""
@@ -452,7 +451,7 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
         return False
     # The launch ended in order, and the file system that held its directory is intact.
     has_ended = run.ending and run.ending.checkpoint_id.generation == record.generation
-    was_deleted = has_ended and request.parent_id and request.parent_id == run.parent_id
+    was_deleted = has_ended and host.parent_id and host.parent_id in run.parent_ids.values()
     is_lost = _may_lose_directory(run.ending) and not was_deleted
     is_lost = is_lost and not _list_changed_keys(run, request.inputs, request.output_directory)
     return is_lost or request.logged_saved_step is not None

@@ -58,6 +58,8 @@ class HostLauncher:
         """This host leaves the running job once a later step is saved."""
         self._disk = HostDisk(launch, self._poll_processes)
         self._script_failure: Outcome | None = None
+        self._reported_failure: Outcome | None = None
+        """Of a script or of the last evaluation, as acknowledged before the job's result."""
         self._export_failure: Outcome | None = None
         """Why this host lacks the model. The job fails only if all others do too."""
         self._has_ended = self._has_exported = self._has_reported_scripts = False
@@ -344,7 +346,11 @@ class HostLauncher:
             failure = Outcome(ExitCode.FAILED, f"cannot write the model: {error}")
         failure = failure if self._has_exported and is_success else None
         has_exported = self._has_exported and is_success and not failure
-        self._acknowledge_end(None if is_success else result, False, has_exported, failure)
+        if self._client.result:
+            self._acknowledge_end(None if is_success else result, False, has_exported, failure)
+        else:  # This host leaves early, which fails the job only if no other has the model.
+            export_failure = result if self._has_coordinator else None
+            self._acknowledge_end(self._reported_failure, export_failure=export_failure)
         if is_success and self._export_failure:
             suffix = f"the job {result.reason}, and another coordinator's host has the model"
             return Outcome(ExitCode.FAILED, f"{self._export_failure.reason}; {suffix}")
@@ -369,6 +375,7 @@ class HostLauncher:
         self._stop_processes("worker", timeout_s=0 if is_interrupted else timeout_s)
         self._wait_for_evaluation(signal_count)
         failure = (None if outcome.exit_code else self._script_failure) or self._evaluations.failure
+        self._reported_failure = failure
         if client.job_outcome:
             self._acknowledge_end(failure, True, self._has_exported, self._export_failure)
         failure = failure or self._export_failure

@@ -19,7 +19,6 @@ from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.run_trace import (
     COORDINATOR_DIRECTORY_NAME,
-    assign_parent_id,
     read_output_history_ids,
     read_trace,
 )
@@ -39,7 +38,6 @@ def complete_run_request(
         request,
         inputs=inputs,
         output_directory=ascii(str(output_directory.resolve())),
-        parent_id=assign_parent_id(output_directory) if config.metadata.etcd_endpoints else None,
         step_count=config.job.step_count,
         history_ids=read_output_history_ids(output_directory),
         ended_launch_ids=read_trace(output_directory / COORDINATOR_DIRECTORY_NAME).ended_launch_ids,

@@ -31,7 +31,13 @@ from ltps.launcher.run_inputs import (
     complete_run_request,
     compute_input_digests,
 )
-from ltps.launcher.run_trace import find_sibling_runs, format_path, read_trace, update_trace
+from ltps.launcher.run_trace import (
+    assign_parent_id,
+    find_sibling_runs,
+    format_path,
+    read_trace,
+    update_trace,
+)
 from ltps.launcher.sources import SourceSnapshot
 from ltps.link.interfaces import Address
 from ltps.link.transport.faults_file import FaultFile
@@ -185,6 +191,7 @@ def _describe_host(
 ) -> HostDescription:
     stored_ids = frozenset(read_history_ids([directory.path, *directory.adopted_paths]))
     traced_ids = filter(None, [read_trace(directory.path).history_id])
+    has_shared_metadata = options.coordinator_address and config.metadata.etcd_endpoints
     return HostDescription(
         output_directory=format_path(options.output_directory),
         resolved_directory=format_path(options.output_directory.resolve()),
@@ -195,6 +202,7 @@ def _describe_host(
         stored_history_ids=stored_ids,
         unowned_history_ids=frozenset(read_history_ids(directory.unowned_paths)),
         has_legacy_stores=directory.has_legacy_stores(),
+        parent_id=assign_parent_id(options.output_directory) if has_shared_metadata else None,
         logged_saved_step=request.logged_saved_step,
         logged_restart_id=restart.read_restart_id(options.output_directory),
     )
