@@ -16,6 +16,7 @@ from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.control.run_identity import HostDescription, RunIdentity
 from ltps.exchange.assignment import Outcome, WorkerState
+from ltps.exchange.wire.messages import Delivery
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
 
@@ -313,6 +314,14 @@ class AssignmentApplied(Message, frozen=True):
     """Of the server's shards."""
     fence_steps: dict[int, int]
     """Those of this server's hops; see `Assignment`."""
+
+
+class DeliveriesReported(Message, frozen=True):
+    """Precedes the AssignmentApplied of an eviction; see coordinator/partial_batches.py."""
+
+    generation: int
+    deliveries: dict[PeerId, Delivery]
+    """Of all workers that the server's hops have dropped in `generation`."""
 
 
 class WorkerStatesRequest(Message, frozen=True):

@@ -378,6 +378,7 @@ class CheckpointScheduler:
             and self._catalog.record.run.validators == self._catalog.run.validators
             and len(replicas.parts) == len(self._part_names)
             and not replicas.find_incomplete_parts()
+            and not self._generation.may_hold_partial_batch()
         ):
             pending.manifest = Manifest(
                 checkpoint_id=checkpoint_id,

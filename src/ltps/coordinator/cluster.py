@@ -6,6 +6,7 @@ from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.leadership import JobMetadata, Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
+from ltps.coordinator.partial_batches import PartialBatchDetector
 from ltps.coordinator.placement import Connectivity
 from ltps.coordinator.replicas import ReplicaSet
 from ltps.coordinator.rollbacks import RollbackHistory
@@ -43,6 +44,7 @@ class Cluster:
         self.connectivity = Connectivity(self.membership, clock)
         self.rollbacks = RollbackHistory(context.config, clock)
         self.sequential_steps = SequentialSteps(self.membership)
+        self.partial_batches = PartialBatchDetector()
         self.servers: list[Member] = []
         """The responsive servers."""
         self.model: ModelSpec | None = None

@@ -42,6 +42,8 @@ class RunningGeneration:
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
         self._unannounced_evictions: list[Peer] = []
+        self._has_unreported_evictions = True
+        """Whether a server has yet to say what it has accepted of an evicted worker."""
         self._acknowledgments: dict[Member, messages.AssignmentApplied] = {}
         self._sent_numbers: dict[Member, int] = {}
         self._finish_steps: dict[int, int] = {}
@@ -58,6 +60,7 @@ class RunningGeneration:
 
     def send_first_assignment(self, servers: list[Member], workers: list[Member]) -> None:
         self.is_adopted, self.is_placement_known = False, True
+        self._has_unreported_evictions = False
         self.readers.start_generation([member.peer.index for member in workers])
         self.servers = list(dict.fromkeys(servers))
         self._workers = DeltaEncoder({member.peer.peer_id: member.peer for member in workers})
@@ -166,7 +169,12 @@ class RunningGeneration:
         return None
 
     def find_worker_failure(self) -> str | None:
-        """Like `find_failure`, for a lost relay, or once a sequential job has all its workers."""
+        """Like `find_failure`, for a lost relay or a partial batch.
+
+        A sequential job's failure is returned only once the job has all its workers again.
+        """
+        if failure := self._cluster.partial_batches.failures.get(self.number):
+            return failure
         if not self._sequential_steps.is_required:
             return self._lost_relays.failure
         if not (self.servers and self._workers):
@@ -180,10 +188,16 @@ class RunningGeneration:
         )
 
     def lacks_required_workers(self) -> bool:
-        """Return whether no later step can be saved until a worker starts."""
+        """Return whether no later step can be saved until a worker starts, or a rollback."""
+        if self.number in self._cluster.partial_batches.failures:
+            return True
         if self.servers and self._sequential_steps.is_required:
             return bool(self._list_absent_indexes())
         return bool(self.servers) and not self.workers
+
+    def may_hold_partial_batch(self) -> bool:
+        has_failed = self.number in self._cluster.partial_batches.failures
+        return has_failed or self._has_unreported_evictions
 
     def _list_live_workers(self) -> list[Peer]:
         return [peer for key, peer in self.workers.items() if key not in self.evicted_workers]
@@ -256,6 +270,7 @@ class RunningGeneration:
         if is_sequential:
             self._confirm_sequential_steps()
         if self._unannounced_evictions:
+            self._has_unreported_evictions = True
             if self._are_evictions_within_limit():
                 self._send_changes(self.servers, encoder)
             else:
@@ -266,6 +281,7 @@ class RunningGeneration:
         if not self._unannounced_evictions:
             self._send_changes(self.servers, encoder)
         if self.is_assignment_applied():
+            self._has_unreported_evictions = False
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()
         self._check_partitions()

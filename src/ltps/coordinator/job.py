@@ -183,6 +183,8 @@ class JobController:
                 self._attempt.handle_restore_result(member, message)
             case messages.AssignmentApplied() if self._generation:
                 self._generation.handle_acknowledgment(member, message)
+            case messages.DeliveriesReported():
+                self.cluster.partial_batches.handle_report(message)
             case ReaderStatus() if self._generation:
                 self._generation.readers.handle_status(member, message)
             case GenerationEntered():

@@ -16,6 +16,7 @@ from ltps.exchange.push.gradient_receiver import GradientReceiver
 from ltps.exchange.push.inbox import Sender
 from ltps.exchange.wire.chunks import Stage
 from ltps.exchange.wire.messages import (
+    Delivery,
     Establish,
     Established,
     Idle,
@@ -134,7 +135,7 @@ class ClientTable:
         context, open_step, history = self._context, self._receiver.open_step, self.history
         is_evicted = context.identity.role == "relay" or worker not in context.assignment.workers
         if is_evicted and sender.peer.role == "worker":
-            self._log_incomplete_steps(sender)
+            self._record_incomplete_steps(sender)
         if not sender.is_established:  # This hop has accepted none of its messages.
             return
         absent_step = history.by_index.get(worker.index, history.default)
@@ -146,9 +147,17 @@ class ClientTable:
             relayed_step = self._dense.get_oldest_version() + 1 if is_retained else 0
             self._raise_fence_step(worker, max(open_step, relayed_step))
 
-    def _log_incomplete_steps(self, sender: Sender) -> None:
+    def _record_incomplete_steps(self, sender: Sender) -> None:
         context, worker = self._context, sender.peer
         step, earlier_steps = sender.find_incomplete_steps(self._receiver.hop)
+        lacking_steps = [*earlier_steps, step if step < sender.stop_step else math.inf]
+        stream = sender.streams[Stage.FIRST]
+        accepted_stop_step: float = max(sender.accepted_stop_step, stream.min_step)
+        is_rerouted = context.identity.role == "server" and context.outbox.epoch > 0
+        if is_rerouted and sender.is_established and stream.last_marked is None:
+            accepted_stop_step = math.inf  # Only its previous next hop has had its messages.
+        delivery = Delivery(worker.name, accepted_stop_step, min(lacking_steps))
+        context.record_delivery(worker.peer_id, delivery)
         if step < sender.stop_step or earlier_steps:
             context.events.emit(
                 WorkerDropped(

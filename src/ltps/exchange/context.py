@@ -12,6 +12,7 @@ from ltps.exchange.wire.chunks import MessageKey, split_runs
 from ltps.exchange.wire.messages import (
     AnyMessage,
     Bundle,
+    Delivery,
     RelayAssignment,
     RowReply,
     RowRequest,
@@ -50,6 +51,8 @@ class DataContext:
         self.request_ids = itertools.count()
         self.fence_steps: dict[int, int] = {}
         """By worker index: follows the last step that a removed worker may have delivered here."""
+        self.deliveries: dict[PeerId, Delivery] = {}
+        """Of the evicted workers, until the owner of this context has reported them."""
         self.stale_relay_ids: set[PeerId] = set()
         """Relays that still name an evicted worker. A new version would let it train on."""
         self.outbox = Outbox(
@@ -79,6 +82,9 @@ class DataContext:
         self.routes = assignment.routes or {}
         if assignment.routes is None and self.config.sync.aggregation:
             self.routes = compute_routes(assignment.shard_servers, assignment.spare_servers)
+
+    def record_delivery(self, worker_id: PeerId, delivery: Delivery) -> None:
+        self.deliveries[worker_id] = delivery.merge_hops(self.deliveries.get(worker_id))
 
     def get_route(self, site: str, shard: int) -> Peer:
         """Return the server that the workers of `site` use for `shard`."""

@@ -16,6 +16,7 @@ from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import ALL_SHARDS, ChunkKind
 from ltps.exchange.wire.messages import (
     Establish,
+    PartialBatchRelayed,
     RelayAssignment,
     Reply,
     Request,
@@ -46,6 +47,8 @@ class RelayNode:
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
         self._aggregator: Aggregator | None = None
+        self._awaits_rollback = False
+        """Set by a partial batch, so that no checkpoint of this generation can hold it."""
 
     def add_worker(self, peer_id: PeerId) -> None:
         """A worker connects before it registers, and so before any assignment names it."""
@@ -94,6 +97,13 @@ class RelayNode:
         if self._held_requests:
             aggregator.upstream.establish_connections()
         aggregator.set_clients(list(workers.values()), workers.keys() - self._initial_workers)
+        context = self._context
+        while context.deliveries:
+            worker_id, delivery = context.deliveries.popitem()
+            if delivery.has_partial_batch:  # This is the only next hop of that worker.
+                self._awaits_rollback = True
+                message = PartialBatchRelayed(0, worker_id, delivery)
+                context.outbox.add_message(context.get_next_hop(0).peer_id, message)
 
     def _close_aggregator(self, reason: DiscardReason) -> None:
         if self._aggregator:
@@ -102,6 +112,7 @@ class RelayNode:
                 service.receiver.close_without_senders(self._now)  # Logs their receipts.
             self._aggregator.close_account(reason, self._now)
         self._aggregator, self._workers, self._held_requests = None, {}, []
+        self._awaits_rollback = False
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
         assignment = message.assignment
@@ -188,7 +199,7 @@ class RelayNode:
         if self._aggregator is None:
             return math.inf
         try:
-            timer = self._aggregator.poll(now)
+            timer = math.inf if self._awaits_rollback else self._aggregator.poll(now)
         except HyperparameterMismatchError as error:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.FAILED, str(error))

@@ -17,8 +17,10 @@ from ltps.exchange.upstream import Upstream
 from ltps.exchange.wire.chunks import STAGES_BY_KIND, ChunkKind
 from ltps.exchange.wire.messages import (
     AnyMessage,
+    Delivery,
     Leave,
     LeaveRequest,
+    PartialBatchRelayed,
     PartialNorm,
     Reply,
     Subscribe,
@@ -79,6 +81,10 @@ class ServerExchange:
         )
         removed_ids = known_ids - self._worker_ids
         self._removed_ids |= removed_ids
+        if removed_ids and context.outbox.epoch > previous.epoch:  # Their hops may have moved.
+            for worker in previous.workers:
+                if worker.peer_id in removed_ids:
+                    context.record_delivery(worker.peer_id, Delivery(worker.name, math.inf, 0))
         for peer_id in sorted(removed_ids):
             context.network.remove_peer(peer_id)
         for relay_id, worker_ids in list(self._relayed_workers.items()):
@@ -168,6 +174,11 @@ class ServerExchange:
     def has_aggregator_for(self, server: Peer) -> bool:
         return any(self.assignment.shard_servers[shard] == server for shard in self._aggregators)
 
+    def take_deliveries(self) -> dict[PeerId, Delivery]:
+        """Return what the hops have accepted of the workers evicted since the last call."""
+        deliveries, self._context.deliveries = self._context.deliveries, {}
+        return deliveries
+
     def get_steps(self) -> dict[int, int]:
         return {index: shard.version for index, shard in self._shards.items()}
 
@@ -237,6 +248,8 @@ class ServerExchange:
             self._check_relay(source)
         if isinstance(message, PartialNorm):
             self._norms.add_report(message)
+        elif isinstance(message, PartialBatchRelayed):
+            context.record_delivery(message.peer_id, message.delivery)
         elif isinstance(message, Reply):
             if aggregator:
                 aggregator.handle_reply(source, message, now)

@@ -19,6 +19,7 @@ from ltps.control.session import SessionNode
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome
 from ltps.exchange.server_exchange import ServerExchange
+from ltps.exchange.wire.messages import Delivery
 from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
@@ -68,6 +69,7 @@ class ServerNode(SessionNode):
         """The newest generation that any coordinator has named. Older ones never run again."""
         self._early_messages: list[tuple[PeerId, DataPlaneMessage]] = []
         self._states: dict[int, ShardState] = {}
+        self._deliveries: dict[PeerId, Delivery] = {}
         self._pending_registration: tuple[float, _StatusSender] | None = None
         """Since when it waits for the stores' reports, and what sends it."""
 
@@ -91,6 +93,7 @@ class ServerNode(SessionNode):
         session_timer, data_timer = super().poll(now), math.inf
         if self.data_plane and self._part_creator:
             data_timer = self.data_plane.poll(now)
+            self._report_deliveries(self.data_plane)
             self._part_creator.create_workers_part(self._assignments.workers.values())
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
                 self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
@@ -282,7 +285,15 @@ class ServerNode(SessionNode):
             plane.update_assignment(self._assignments.apply_unread_count(change, plane.assignment))
             self._acknowledge_change(plane, change.number)
 
+    def _report_deliveries(self, plane: ServerExchange) -> None:
+        if deliveries := plane.take_deliveries():
+            for worker_id, delivery in deliveries.items():
+                self._deliveries[worker_id] = delivery.merge_hops(self._deliveries.get(worker_id))
+            report = messages.DeliveriesReported(self._generation, dict(self._deliveries))
+            self._send_persistent(report)
+
     def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:
+        self._report_deliveries(plane)
         generation = plane.assignment.generation
         version = max(map(plane.get_published_version, plane.states), default=0)
         self._send_to_leader(
@@ -294,7 +305,7 @@ class ServerNode(SessionNode):
             raise RuntimeError("an assignment arrived before the server's identity")
         restore.cancel()
         self._restore = None
-        self._generation = assignment.generation
+        self._generation, self._deliveries = assignment.generation, {}
         self._states = states = dict(sorted(restore.states.items()))
         self.data_plane = ServerExchange(
             self._context, self.identity, assignment, restore.layout, states

@@ -45,6 +45,7 @@ class CounterOracle:
         """By shard: what its last step added for late workers, in increments."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
         """Pushed increments that are neither applied nor finally discarded, by shard and step."""
+        self._applied_batches: set[Batch] = set()
         self._omitted_counts: Counter[tuple[int, int]] = Counter()
         """The discarded rows that their events only count, by shard and step."""
 
@@ -114,6 +115,7 @@ class CounterOracle:
         self._counts["counted_cells"] += 1
         for step in range(closed.step, closed.step - self._bound - 1, -1):
             if increment := self._pending.get((closed.shard, step), {}).pop(cell, None):
+                self._applied_batches.add(increment.batch)
                 self._batches.check_increment(increment.batch, amount / closed.divisor)
                 if abs(amount - 1) < INCREMENT_TOLERANCE:
                     return
@@ -152,4 +154,18 @@ class CounterOracle:
                 self._report_violation(
                     f"cell {cell} of {name}, step {step}, was neither applied "
                     f"by shard {shard} nor logged as discarded"
+                )
+
+    def check_partial_batches(self, stop_step: float) -> None:
+        """Check that each batch below `stop_step` was applied whole or not at all."""
+        for (shard, step), increments in self._pending.items():
+            unexplained = [
+                item.batch
+                for item in increments.values()
+                if item.batch in self._applied_batches and not item.is_explained
+            ]
+            if step < stop_step and len(unexplained) > self._omitted_counts[shard, step]:
+                self._report_violation(
+                    f"the model has a part of the batch of {unexplained[0].worker.name} in step "
+                    f"{step}, of which shard {shard} lacks another"
                 )

@@ -1,5 +1,6 @@
 """Checks the promises on the values that shards hold and workers receive."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ class _Generation:
     batches: BatchOracle
     counters: CounterOracle
     histories: dict[int, ValueHistory]
+    first_step: float = math.inf
     versions: dict[int, int] = field(default_factory=dict)
     closed_steps: dict[int, StepClosed] = field(default_factory=dict)
     servers: dict[int, PeerId] = field(default_factory=dict)
@@ -120,6 +122,7 @@ class Oracle:
             return
         number = plane.assignment.generation
         generation = self._get_generation(number)
+        generation.first_step = plane.assignment.first_step
         if (workers := generation.members.get(process.peer_id)) is not plane.assignment.workers:
             generation.members[process.peer_id] = plane.assignment.workers
             for worker in plane.assignment.workers:
@@ -259,6 +262,10 @@ class Oracle:
                 f"{generation.versions}, expected {final_step}"
             )
         generation.counters.check_unapplied_increments(set(self._finished_workers))
+        stop_step: float = saved_step
+        for _, item in sorted(self._generations.items(), reverse=True):
+            item.counters.check_partial_batches(stop_step)
+            stop_step = min(stop_step, item.first_step)
         history = generation.histories[DENSE_SEGMENT]
         rows = np.arange(self.workload.options.weight_row_count)
         for node in self._finished_workers.values() if has_all_workers else ():

@@ -11,6 +11,7 @@ from typing import Any
 
 from ltps.analysis.verification import VerificationResult, Verifier
 from ltps.control.clock import get_pre_stall_timeout
+from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile
@@ -225,8 +226,9 @@ class Simulation:
             case RecoveryBlocked() if "may hold the newest checkpoint" in event.reason:
                 self._allow_wait_for_stores()
             case GenerationStarted():
-                if self.highest_version and not self._may_roll_back():
+                if self.highest_version and not self._may_roll_back(event.reason):
                     self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
+                self.oracle.counts["partial_batches"] += event.reason.endswith(PARTIAL_BATCH_REASON)
                 self._generation_time = self.scheduler.now
                 self._store_wait_end_time = min(self._store_wait_end_time, self.scheduler.now)
 
@@ -237,16 +239,18 @@ class Simulation:
         if any(slot.role == "server" for slot in slots):
             self._store_wait_end_time = now + get_pre_stall_timeout(self.scenario.config)
 
-    def _may_roll_back(self) -> bool:
-        """A lost coordinator or stateless worker causes none by itself, nor does a short outage.
+    def _may_roll_back(self, reason: str) -> bool:
+        """A lost coordinator causes none by itself, nor does a short outage.
 
+        A lost stateless worker causes one only by a partial batch.
         Faults that ended well before the previous generation started do not count.
         """
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
         start_time = self._generation_time - DETECTION_TIMEOUT_COUNT * failure_timeout_s
         faults = self.faults.list_faults_since(start_time)
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
-        roles = ("server", "worker", "relay") if is_sequential else ("server",)
+        needs_workers = is_sequential or reason.endswith(PARTIAL_BATCH_REASON)
+        roles = ("server", "worker", "relay") if needs_workers else ("server",)
         if self._may_have_lost_relay(faults):
             return True
         for fault in faults:

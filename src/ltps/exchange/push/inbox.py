@@ -76,6 +76,8 @@ class Sender:
     stop_step: float = math.inf
     last_ended_step: int = -1
     """Of a first stage."""
+    accepted_stop_step: int = 0
+    """Follows the last step of which a sealed message had a chunk."""
     worker_count: int = 1
     """Of a relay's subscription, until an end marker states it."""
     streams: dict[Stage, MessageStream] = field(
@@ -338,6 +340,9 @@ class Inbox:
         peer, lost_count = message.sender.peer, message.lost_count
         message.reported_lost_count = lost_count
         accepted_count = marker.chunk_count - len(missing_indices)
+        if accepted_count:
+            sender = message.sender
+            sender.accepted_stop_step = max(sender.accepted_stop_step, message.step + 1)
         repaired_count = max(lost_count - len(missing_indices), 0)
         receipt = Receipt(
             self._shard,

@@ -139,6 +139,35 @@ class WorkerRemoved(ShardMessage, frozen=True, tag=11):
     peer_id: PeerId
 
 
+class Delivery(msgspec.Struct, frozen=True, array_like=True):
+    """What some hops have accepted of an evicted worker's gradients."""
+
+    worker_name: str
+    accepted_stop_step: float
+    """Follows the last step of which any has accepted a chunk; infinite if that is unknown."""
+    first_incomplete_step: float
+    """The first step of which any lacks a part."""
+
+    @property
+    def has_partial_batch(self) -> bool:
+        return self.first_incomplete_step < self.accepted_stop_step
+
+    def merge_hops(self, other: "Delivery | None") -> "Delivery":
+        other = other or self
+        return Delivery(
+            self.worker_name,
+            max(self.accepted_stop_step, other.accepted_stop_step),
+            min(self.first_incomplete_step, other.first_incomplete_step),
+        )
+
+
+class PartialBatchRelayed(ShardMessage, frozen=True, tag=20):
+    """A relay has only a part of an evicted worker's batch, and closes no further step."""
+
+    peer_id: PeerId
+    delivery: Delivery
+
+
 class Establish(ShardMessage, frozen=True, tag=12):
     """A rejoining worker has pushed its first gradient."""
 
@@ -205,7 +234,7 @@ Reply = (
     | RowReply
     | StepsRequested
 )
-AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved
+AnyMessage = Request | Reply | LeaveRequest | PartialNorm | WorkerRemoved | PartialBatchRelayed
 
 
 class Bundle(DataPlaneMessage, frozen=True):

@@ -1,0 +1,30 @@
+"""Detects a batch that was applied only in part, since its worker was evicted meanwhile.
+
+Only a rollback removes it (journal/bug-partial-batches.md). No checkpoint holds it: none is saved
+until every server has reported on each eviction, and a relay with such a batch closes no step.
+"""
+
+from ltps.control.messages import DeliveriesReported
+from ltps.exchange.wire.messages import Delivery
+from ltps.link.interfaces import PeerId
+
+PARTIAL_BATCH_REASON = "was lost after only a part of its batch had been accepted"
+
+
+class PartialBatchDetector:
+    def __init__(self) -> None:
+        self.failures: dict[int, str] = {}
+        """By generation: the reason to replace it."""
+        self._generation = 0
+        self._deliveries: dict[PeerId, Delivery] = {}
+
+    def handle_report(self, report: DeliveriesReported) -> None:
+        if report.generation < self._generation:
+            return
+        if report.generation > self._generation:
+            self._generation, self._deliveries = report.generation, {}
+        for worker_id, own in report.deliveries.items():
+            delivery = self._deliveries[worker_id] = own.merge_hops(self._deliveries.get(worker_id))
+            if delivery.has_partial_batch:
+                reason = f"{delivery.worker_name} {PARTIAL_BATCH_REASON}"
+                self.failures.setdefault(report.generation, reason)
