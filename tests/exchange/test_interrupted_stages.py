@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from tests.support.scripts import continue_script, wait_for_script, write_job
 
 SETTINGS = {
@@ -42,7 +43,8 @@ with Trainer(model, optimizer, scheduler) as trainer:
 """
 
 
-@pytest.mark.parametrize(("has_relay", "is_killed"), [(False, False), (False, True), (True, False)])
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("has_relay", [False, True])
 def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_relay, is_killed):
     settings = {
         "cluster.shard_count": 1,
@@ -63,7 +65,8 @@ def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_re
     drain.wait_for_exit()
     job.wait_for_exit()
     applying_steps = job.load_model()["dense.weight"][:, 0].round() - 1
-    assert applying_steps[20:24].tolist() == [5, 5, 5, -1 if is_killed else 5]
-    # A worker that restarts after the last step gets a generation for its final code.
-    first_steps = [event["first_step"] for event in job.read_events("generation_started")]
-    assert first_steps == [0] or (is_killed and first_steps == [0, 20])
+    assert applying_steps[20:24].tolist() == [5, 5, 5, 5]
+    assert job.load_model()["rows.weight"][20:24, 0].round().tolist() == [6, 6, 6, 6]
+    # Only a rollback removes the rows of the killed worker's batch.
+    reasons = [event["reason"] for event in job.read_events("generation_started")]
+    assert reasons[1:] == [f"worker:3 {PARTIAL_BATCH_REASON}"] * is_killed

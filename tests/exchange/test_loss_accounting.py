@@ -198,6 +198,7 @@ def test_last_batch_of_a_killed_worker_is_applied_whole_or_counted(jobs):
     faults = [{"source": "worker:1", "destination": "server:1", "delay_ms": 800}]
     job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
     assert count_reported_batches(job) == count_missing_batches(job)
+    assert np.ptp(job.load_model()["counts"], axis=2).max() < 0.5
 
 
 def test_batch_that_a_relay_drops_with_its_worker_does_not_count_as_trained(jobs):

@@ -11,6 +11,7 @@ from ltps.control.messages import AssignmentChanged, EndJob, UnreadCountChanged
 from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.reader_messages import PartitionsAssigned
 from ltps.coordinator.membership import Membership
+from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
@@ -141,6 +142,16 @@ def test_checkers_find_a_second_skipped_batch(monkeypatch):
     assert_both_checkers_find_unread_partitions(create_simulation([Fault("kill", "worker:0")]))
 
 
+def assert_wait_skips_no_batch(result, generation_count):
+    """Worker 2 is killed with a partial batch, so its wait follows a rollback to step 0."""
+    generations = result.get_records("generation_started")
+    assert len(generations) == generation_count
+    assert generations[1]["reason"] == f"worker:2 {PARTIAL_BATCH_REASON}"
+    pushes = [item for item in result.get_records("worker_step") if item["partition"] == 2]
+    steps = [item["step"] for item in pushes if item["generation"] == generation_count]
+    assert steps == list(range(60))
+
+
 @pytest.mark.parametrize("scope", ["worker", "site"])
 @pytest.mark.parametrize(
     "fault",
@@ -151,13 +162,7 @@ def test_other_failures_during_a_wait_skip_no_batch(scope, fault):
     faults = [Fault("kill", "worker:2", 3, delay_s=0.1), fault, fault, fault]
     settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
     result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
-    if fault.target == "coordinator":
-        assert len(result.get_records("generation_started")) == 1
-        assert count_batches(result, 2) == 59
-    else:
-        assert len(result.get_records("generation_started")) == 4
-        pushes = [item for item in result.get_records("worker_step") if item["generation"] == 4]
-        assert [item["step"] for item in pushes if item["partition"] == 2] == list(range(60))
+    assert_wait_skips_no_batch(result, 2 if fault.target == "coordinator" else 5)
 
 
 def test_drain_during_a_wait_skips_no_batch():
@@ -165,7 +170,7 @@ def test_drain_during_a_wait_skips_no_batch():
     settings = {"cluster.sites": ["a", "b"], "cluster.shard_count": 2}
     result = run_to_end(create_simulation(faults, settings))
     assert result.get_records("shard_activated")
-    assert count_batches(result, 2) == 59
+    assert_wait_skips_no_batch(result, 2)
 
 
 @pytest.mark.parametrize("scope", ["site", "global"])

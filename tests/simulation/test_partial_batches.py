@@ -1,0 +1,38 @@
+"""The model has all of a lost worker's batch or nothing, and only a part costs a rollback."""
+
+import pytest
+
+from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON, PartialBatchDetector
+from ltps.simulation import Fault, WorkloadOptions
+from tests.simulation.test_reader_waits import create_simulation, run_to_end
+
+KILL = Fault("kill", "worker:2", 0.5, delay_s=0.1)
+SETTINGS = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "sync.staleness_bound": 4}
+
+
+def list_rollback_reasons(result):
+    return [item["reason"] for item in result.get_records("generation_started")[1:]]
+
+
+@pytest.mark.parametrize("leader_delay_s", [None, 1e-5, 0.002, 0.01])
+def test_partial_batch_is_rolled_back_also_by_a_new_leader(leader_delay_s):
+    faults = [KILL]
+    if leader_delay_s:
+        faults += [Fault("kill", "coordinator", 0.1, leader_delay_s, trigger_event="node_lost")]
+    assert len(list_rollback_reasons(run_to_end(create_simulation(faults, SETTINGS)))) == 1
+
+
+def test_oracle_finds_a_partial_batch(monkeypatch):
+    monkeypatch.setattr(PartialBatchDetector, "handle_report", lambda *arguments: None)
+    violations = create_simulation([KILL], SETTINGS).run().violations
+    assert any("has a part of the batch of worker:2" in item for item in violations)
+
+
+@pytest.mark.parametrize(("weight_gradient_fraction", "rollback_count"), [(0, 0), (0.95, 1)])
+def test_relayed_worker_causes_a_rollback_only_between_its_rows_and_its_dense_gradient(
+    weight_gradient_fraction, rollback_count
+):
+    workload = WorkloadOptions(compute_s=0.03, weight_gradient_fraction=weight_gradient_fraction)
+    settings = {"transport.host_relay": True}
+    result = run_to_end(create_simulation([KILL], settings, workload=workload, hosts_per_site=1))
+    assert list_rollback_reasons(result) == [f"worker:2 {PARTIAL_BATCH_REASON}"] * rollback_count
