@@ -28,11 +28,16 @@ def test_oracle_finds_a_partial_batch(monkeypatch):
     assert any("has a part of the batch of worker:2" in item for item in violations)
 
 
-@pytest.mark.parametrize(("weight_gradient_fraction", "rollback_count"), [(0, 0), (0.95, 1)])
+@pytest.mark.parametrize(("weight_gradient_fraction", "rollback_count"), [(0, 0), (0.5, 1)])
 def test_relayed_worker_causes_a_rollback_only_between_its_rows_and_its_dense_gradient(
     weight_gradient_fraction, rollback_count
 ):
     workload = WorkloadOptions(compute_s=0.03, weight_gradient_fraction=weight_gradient_fraction)
     settings = {"transport.host_relay": True}
-    result = run_to_end(create_simulation([KILL], settings, workload=workload, hosts_per_site=1))
+    simulation = create_simulation([], settings, workload=workload)
+    simulation.run_until_version(4)
+    end_time = simulation.scheduler.now + 0.026  # Late in the computation of step 4.
+    simulation.scheduler.run_until(lambda: simulation.scheduler.now >= end_time, 1)
+    simulation.faults.inject_fault(Fault("kill", "worker:2", 0.5))
+    result = run_to_end(simulation)
     assert list_rollback_reasons(result) == [f"worker:2 {PARTIAL_BATCH_REASON}"] * rollback_count

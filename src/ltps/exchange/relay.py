@@ -47,8 +47,9 @@ class RelayNode:
         self._initial_workers: frozenset[PeerId] = frozenset()
         self._context: DataContext
         self._aggregator: Aggregator | None = None
-        self._awaits_rollback = False
-        """Set by a partial batch, so that no checkpoint of this generation can hold it."""
+        self._partial_batch: PartialBatchRelayed | None = None
+        """Once it is set, no step closes, so that no checkpoint of this generation holds it."""
+        self._notified_servers: set[PeerId] = set()
 
     def add_worker(self, peer_id: PeerId) -> None:
         """A worker connects before it registers, and so before any assignment names it."""
@@ -97,13 +98,10 @@ class RelayNode:
         if self._held_requests:
             aggregator.upstream.establish_connections()
         aggregator.set_clients(list(workers.values()), workers.keys() - self._initial_workers)
-        context = self._context
-        while context.deliveries:
-            worker_id, delivery = context.deliveries.popitem()
+        while self._context.deliveries:
+            worker_id, delivery = self._context.deliveries.popitem()
             if delivery.has_partial_batch:  # This is the only next hop of that worker.
-                self._awaits_rollback = True
-                message = PartialBatchRelayed(0, worker_id, delivery)
-                context.outbox.add_message(context.get_next_hop(0).peer_id, message)
+                self._partial_batch = PartialBatchRelayed(0, worker_id, delivery)
 
     def _close_aggregator(self, reason: DiscardReason) -> None:
         if self._aggregator:
@@ -112,7 +110,7 @@ class RelayNode:
                 service.receiver.close_without_senders(self._now)  # Logs their receipts.
             self._aggregator.close_account(reason, self._now)
         self._aggregator, self._workers, self._held_requests = None, {}, []
-        self._awaits_rollback = False
+        self._partial_batch, self._notified_servers = None, set()
 
     def _handle_assignment(self, source: PeerId, message: RelayAssignment, now: float) -> None:
         assignment = message.assignment
@@ -198,8 +196,15 @@ class RelayNode:
         self._now = now
         if self._aggregator is None:
             return math.inf
+        if self._partial_batch:  # A next hop may exit after a drain, so each new one is told too.
+            for server_id in self._aggregator.upstream.list_servers():
+                if server_id not in self._notified_servers:
+                    self._notified_servers.add(server_id)
+                    self._context.outbox.add_message(server_id, self._partial_batch)
+            self._context.outbox.send_pending()
+            return math.inf
         try:
-            timer = math.inf if self._awaits_rollback else self._aggregator.poll(now)
+            timer = self._aggregator.poll(now)
         except HyperparameterMismatchError as error:
             self._close_aggregator("shutdown")
             self.outcome = Outcome(ExitCode.FAILED, str(error))

@@ -17,7 +17,7 @@ from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile
 from ltps.logs.base import Event
 from ltps.logs.control_events import GenerationStarted, JobEnded, PartStored, RecoveryBlocked
-from ltps.logs.exchange_events import StepClosed, WorkerStep
+from ltps.logs.exchange_events import StepClosed, WorkerDropped, WorkerStep
 from ltps.simulation.cluster import Cluster
 from ltps.simulation.fault_schedule import FaultSchedule
 from ltps.simulation.network import SimulatedNetwork
@@ -71,6 +71,7 @@ class Simulation:
         self.outcome: Outcome | None = None
         self.highest_version = 0
         self._progress_time = 0.0
+        self._drop_time = 0.0
         self._generation_time = -math.inf
         self._store_wait_end_time = -math.inf
         self._final_saved_step = 0
@@ -225,6 +226,8 @@ class Simulation:
                 self.cluster.record_job_end(process)
             case RecoveryBlocked() if "may hold the newest checkpoint" in event.reason:
                 self._allow_wait_for_stores()
+            case WorkerDropped():
+                self._drop_time = self.scheduler.now
             case GenerationStarted():
                 if self.highest_version and not self._may_roll_back(event.reason):
                     self._report_violation(f"no fault so far justifies a rollback: {event.reason}")
@@ -249,7 +252,9 @@ class Simulation:
         start_time = self._generation_time - DETECTION_TIMEOUT_COUNT * failure_timeout_s
         faults = self.faults.list_faults_since(start_time)
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
-        needs_workers = is_sequential or reason.endswith(PARTIAL_BATCH_REASON)
+        # A new leader does not know why its predecessor began a recovery.
+        is_inherited = reason == "coordinator restart" and self._drop_time > self._generation_time
+        needs_workers = is_sequential or is_inherited or reason.endswith(PARTIAL_BATCH_REASON)
         roles = ("server", "worker", "relay") if needs_workers else ("server",)
         if self._may_have_lost_relay(faults):
             return True
