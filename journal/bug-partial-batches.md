@@ -1,4 +1,4 @@
-# A batch that was applied in part counted as trained
+# A batch that was applied in part counted as trained, and then stayed in the model
 
 **Found by** an independent model tester of the loss accounts.
 
@@ -14,9 +14,27 @@ batches as skipped, and omits undone steps from both counts.
 one carried chunk stood for all later steps. End markers now count their carried chunks by origin, and a hop tracks each worker's residual.
 With 7 kills at 10% loss, the counts of all six partitions then equalled the values.
 
-**Rejected.** A rollback. A worker has a batch in transit for most of a step, so nearly every lost worker of a stateless job would cost
-half a checkpoint interval, to remove a part of one batch. The applied part is correct gradient with the usual weight.
+**Second fix.** Counting left the applied part in the model, so the export did not lack exactly the counted batches. A rollback had been rejected
+on the guess that nearly every lost worker would need one. That was wrong: a hop drops what it has not sealed, so most losses are exact.
+Hops now report the steps that they have accepted and those that they lack, and the job rolls back only if these overlap
+(coordinator/partial_batches.py). The simulator's oracle checks from the counters' values that no batch survives in part; it found real
+ones in three existing tests, which had expected no rollback.
 
-**Cost.** One event per hop and eviction.
+Rollbacks in 30 simulated kills at evenly spread times (6 workers, 2 sites, 2 shards, 30 ms of computation):
 
-**Tests.** tests/exchange/test_loss_accounting.py
+| Worker | Loss | Rollbacks |
+|---|---|---|
+| Behind a relay, one push per step | 10% | 0 |
+| Behind a relay, 30% of the computation after the rows | 10% | 4 |
+| Direct | 0 | 3 |
+| Direct | 10% | 3 |
+
+A relayed worker has one hop, over shared memory, so its rate does not depend on the number of workers or shards. A direct worker's should grow
+with the shards and the loss. Neither was measured at 512 workers.
+
+The first version crashed a relay that reported to the hop of a new route, to which it had yet to connect.
+
+**Cost.** Up to one checkpoint interval for such a loss. A stop signal at that moment saves no further checkpoint. The test errs toward a rollback
+if the worker's route has just moved, since its new hop knows nothing of the earlier messages.
+
+**Tests.** tests/simulation/test_partial_batches.py, and test_loss_accounting.py and test_interrupted_stages.py in tests/exchange.
