@@ -18,3 +18,6 @@ Sending lost sums again was not tried: it needs deduplication across hops.
 **Cost.** Up to one checkpoint interval for each lost or leaving host, also in a job without state.
 
 **Tests.** tests/exchange/test_loss_accounting.py.
+
+A report that replacing a relay often costs two rollbacks did not repeat: eight killed or paused relays, in stateless and sequential jobs on one and two sites, cost one each.
+A rollback into an earlier loop restarts the script, which adds a second to the same checkpoint.

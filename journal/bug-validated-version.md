@@ -25,4 +25,7 @@ The same tester found that a wait in an epoch's last iteration split a validatio
 
 **Cost.** With uneven partitions, a script that reads weights before `model.eval()` or a forward pass reaches no threshold.
 
+**Not fixed.** That cost remains. Without a sign, the end of a shorter partition's epoch equals the end of one of several loops per epoch, where a wait splits the mean.
+A restart that waits at every loop's end once a mean has turned out to be outdated was not built: all workers would need that flag, or each length of partition would cost a rollback.
+
 **Tests.** tests/training/test_validated_version.py.
