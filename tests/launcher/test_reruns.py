@@ -296,3 +296,16 @@ def test_longer_rerun_of_a_job_that_failed_at_its_end_saves_at_the_stop_time(job
     script = create_epoch_script(10**6)
     (job := jobs.start_job(jobs.write_job(script, settings))).wait_for_exit(ExitCode.STOP_TIME, 120)
     assert job.load_model()["weight"][0, 0] == job.read_events("job_ended")[-1]["saved_step"] > 2
+
+
+def test_gate_fails_on_a_host_whose_model_is_outdated_or_missing(jobs, tmp_path):
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER)
+    directory = jobs.run_job(job_file, overrides={"job.step_count": 2}).output_directory
+    outdated = shutil.copy(path := directory / "model.safetensors", tmp_path)
+    jobs.run_job(job_file, overrides={"job.step_count": 4})
+    run_ltps("report", directory, "--check")
+    shutil.move(outdated, path)  # As on a standby's host that was lost in the last evaluation.
+    for _ in range(2):
+        result = run_ltps("report", directory, "--check", expected_exit_code=1)
+        assert "job's model" in " ".join(result.stdout.split())
+        path.unlink(missing_ok=True)

@@ -1,5 +1,6 @@
 """`ltps report`."""
 
+import contextlib
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
@@ -15,7 +16,9 @@ from ltps.analysis.verification import VerificationResult, verify_records
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME
 from ltps.logs.event_log import read_events
+from ltps.tensors.safetensors_header import InvalidHeaderError, read_header
 
 
 def write_report(
@@ -38,6 +41,8 @@ def write_report(
     best = read_best_checkpoint(output_directory)
     report = build_report(summary, has_live_process(summary), verification, best)
     _add_model_path(report, output_directory.resolve())
+    if check and report.state == "finished":
+        _check_model(report, summary, output_directory, best.step if best else None)
     if as_json:
         print_json(report)
     else:
@@ -79,3 +84,20 @@ def _add_model_path(report: JobReport, output_directory: Path) -> None:
     # Only a finished job exports a model; any other file is from an earlier run.
     if report.state == "finished" and (output_directory / MODEL_FILE_NAME).exists():
         report.model_path = str(output_directory / MODEL_FILE_NAME)
+
+
+def _check_model(
+    report: JobReport, summary: JobSummary, output_directory: Path, best_step: int | None
+) -> None:
+    """The logs describe the job, whose model may be on another coordinator's host only."""
+    if not (output_directory / COORDINATOR_DIRECTORY_NAME).exists():  # A copy of the logs.
+        return
+    steps = {summary.saved_step} | ({best_step} & {summary.model_step})
+    path, step = output_directory / MODEL_FILE_NAME, ""
+    with contextlib.suppress(OSError, InvalidHeaderError), path.open("rb") as file:
+        step = read_header(file.read).metadata.get("step", "")
+    if not (step.isdecimal() and int(step) in steps):
+        problem = f"{path} is missing or is not the job's model; use another coordinator's host"
+        report.verdict.problems.insert(0, problem)
+        if report.verdict.level == "good":
+            report.verdict.level, report.verdict.title = "warning", "Warning: check the model"
