@@ -15,7 +15,15 @@ and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 100027
 | `1103520`, `1706837 --relays` | A worker that needs 75% of the deadline in every step is waited for, and a pull with loss or a handover follows. The misses are 3-13 ms. `ltps verify` compares that worker with its own median, and so finds no straggler |
 | `1400842`, `1707296 --relays` | Misses of 14 and 1 ms at a worker. Steps closed by their timer with a site running a step behind, and then a 36 ms partition or a straggler's backlog added to the pull |
 
-No wrong timer was found in these misses. They were not excused, since the promise covers such a worker.
+All seven were traced a second time on abeddbf, and no timer was wrong. They were not excused, since the promise covers such a worker.
+
+- In the first five, the step had to wait for a slow worker: in a flush, at a staleness bound of 0, or as half of its site. Every shard met the deadline.
+  A worker's interval is that of the shards plus the change of its own script time, so only holding back an early push would hide the miss.
+- In `1400842`, `1706837` and `1707296`, the late step also reads a row that was not announced, which waits for the private stage. That took 31-73 ms of round trips
+  after a first stage at 75-85% of the deadline. Sending private rows before the next version would save a part of it, but puts them ahead of critical traffic in every slow step. It was not tried.
+
+An outage of one worker's link with momentum or Adam (`test_deadline_misses.py`) has no safe fix either. For the model, omitting that worker is the same as omitting a slow one,
+which [cost 7-26%](bug-omitted-workers.md), so the step waits and says so.
 
 ## Fixed
 

@@ -197,7 +197,7 @@ def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():
     result = Simulation(generate_restart_scenario(1004399)).run()
     assert not result.violations
     waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
-    assert 7 in [item["step"] for item in waits[1:]]
+    assert {item["step"] for item in waits} >= {7, 8, 9, 10}
 
 
 def assert_unexplained_miss(simulation):

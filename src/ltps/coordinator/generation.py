@@ -410,7 +410,9 @@ class RunningGeneration:
             self._membership.members.get(peer.peer_id),
             self._cluster.connectivity,
         )
-        if self._membership.is_lost(peer.peer_id) and (
+        if peer.peer_id in self._membership.exited_workers:
+            self._evict_peer(peer, "exited while there was no leader")
+        elif self._membership.is_lost(peer.peer_id) and (
             member or not self._membership.is_incomplete()
         ):
             self._evict_peer(peer, _NO_CONTACT)
@@ -431,7 +433,9 @@ class RunningGeneration:
             peer.peer_id not in membership.members
             and peer.peer_id not in membership.eviction_reasons
         ):
-            self._cluster.events.emit(NodeLost(peer.name, reason))
+            has_exited = peer.peer_id in membership.exited_workers
+            inactive_ms = membership.measure_term_ms() if has_exited else None
+            self._cluster.events.emit(NodeLost(peer.name, reason, inactive_ms))
         membership.evict_process(peer.peer_id, reason)
 
     def _admit_workers(self, workers: PeerList) -> None:

@@ -7,6 +7,7 @@ import msgspec
 from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.best_messages import BestMessage, SnapshotAccepted
+from ltps.control.exit_messages import WorkerExited
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import DrainRequested, HandoverReport
 from ltps.control.reader_messages import ReaderStatus
@@ -170,6 +171,8 @@ class JobController:
                 self._accept_declaration(member, message)
             case messages.ChildExited() if self.job_outcome is None:
                 self._membership.handle_child_exit(message)
+            case WorkerExited():
+                self._membership.exited_workers.add(message.peer_id)
             case messages.StoresUpdated():
                 self._catalog.handle_reply(member, message)
             case messages.PartLoaded() if message.generation == self._catalog.generation:

@@ -1,5 +1,6 @@
 """A launcher's connection to the leading coordinator."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -24,6 +25,7 @@ from ltps.control.best_messages import (
     CheckpointScored,
     CheckpointsPinned,
 )
+from ltps.control.exit_messages import ServersListed, WorkerExited
 from ltps.control.placement_messages import DrainEnded, DrainRequested
 from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
@@ -37,6 +39,8 @@ DownloadCallback = Callable[[Manifest | None, str | None], None]
 _CONCURRENT_PART_COUNT = 4
 _MAX_ATTEMPT_COUNT = 5
 _PEER_IDS_PER_DATAGRAM = 20
+_UNANSWERED_HEARTBEAT_COUNT = 2
+_MAX_REPEATED_EXIT_COUNT = 64
 
 
 @dataclass
@@ -79,6 +83,10 @@ class CoordinatorClient(SessionNode):
         )
         self._downloads: deque[_CheckpointDownload] = deque()
         self._request_number = 0
+        self._servers: list[Peer] = []
+        self._exited_workers: list[tuple[PeerId, int]] = []
+        """Each with the sequence number of the last heartbeat before its exit."""
+        self._leaderless_exits: deque[PeerId] = deque(maxlen=_MAX_REPEATED_EXIT_COUNT)
 
     @property
     def step(self) -> int | None:
@@ -122,6 +130,25 @@ class CoordinatorClient(SessionNode):
         """Spare the coordinator the failure timeout for a child process that has exited."""
         slot = messages.Slot(self._context.host_id, role, local_index)
         self._send_to_leader(messages.ChildExited(slot, peer_id, reason))
+        if role == "worker" and peer_id:
+            self._exited_workers.append((peer_id, self._sequence))
+
+    def _complete_registration(self, identity: Peer) -> None:
+        super()._complete_registration(identity)
+        for peer_id in self._leaderless_exits:
+            self._send_to_leader(WorkerExited(peer_id))
+
+    def _report_exits_to_servers(self) -> None:
+        """Report the exits after which no leader has answered. Call it after a heartbeat."""
+        exits = [item for item in self._exited_workers if item[1] >= self._reply.sequence]
+        if self._sequence - self._reply.sequence <= _UNANSWERED_HEARTBEAT_COUNT:
+            self._exited_workers = exits
+            return
+        self._exited_workers = []
+        self._leaderless_exits.extend(peer_id for peer_id, _ in exits)
+        for (peer_id, _), server in itertools.product(exits, self._servers):
+            self._network.add_peer(server)
+            self._network.send_message(server.peer_id, WorkerExited(peer_id))
 
     def download_checkpoint(
         self, store: CheckpointStore, on_done: DownloadCallback, step: int | None = None
@@ -161,6 +188,8 @@ class CoordinatorClient(SessionNode):
                 )
             case BestChanged():
                 self.best_change = message
+            case ServersListed():
+                self._servers = message.servers
             case WorkerRequested():
                 self.worker_requests.append(message)
             case DrainEnded():
@@ -185,6 +214,7 @@ class CoordinatorClient(SessionNode):
 
     def _handle_tick(self) -> None:
         self._report_blocked_processes()
+        self._report_exits_to_servers()
         clock = self._clock
         self._exchange.expire_downloads(clock.tick_interval_s, 3 * clock.failure_timeout_s)
         if self.saved_step is not None:

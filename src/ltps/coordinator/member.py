@@ -37,6 +37,8 @@ class Member:
     """The generation whose placement the member has."""
     known_placement: messages.Placement | None = None
     known_peers: PeerList | None = None
+    known_servers: PeerList | None = None
+    """Of a launcher, whose `known_peers` are the collectors."""
     known_workers: PeerList | None = None
     declaration: messages.ModelDeclared | None = None
     finish: messages.WorkerFinished | None = None

@@ -8,6 +8,7 @@ import functools
 
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
+from ltps.control.exit_messages import ServersListed
 from ltps.control.peer_list import DeltaEncoder
 from ltps.control.placement_messages import ExcludeServer
 from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
@@ -32,6 +33,8 @@ class Membership:
         self.detector = FailureDetector(context.network, clock, self.members)
         self.restarting_indexes: set[int] = set()
         """Of the workers that have exited for a restore, until a rollback admits a successor."""
+        self.exited_workers: set[PeerId] = set()
+        """Those that launchers saw exit before this term."""
         self.eviction_reasons: dict[PeerId, str] = {}
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
@@ -73,6 +76,9 @@ class Membership:
             return True
         member = self.members.get(peer_id)
         return (member is None or not member.is_responsive) and self._is_detector_reliable()
+
+    def measure_term_ms(self) -> float:
+        return round(1000 * (self._clock.now - self._start_time), 3)
 
     def is_incomplete(self) -> bool:
         """Return whether running processes may not yet have found this leader."""
@@ -351,3 +357,7 @@ class Membership:
                     member, messages.PeersChanged(encoder.get_delta(member.known_peers))
                 )
                 member.known_peers = encoder.peers
+        for member in self._by_role["launcher"].values():
+            if member.is_responsive and member.known_servers is not self._servers.peers:
+                member.known_servers = self._servers.peers
+                self.send_message(member, ServersListed(list(member.known_servers.values())))

@@ -53,6 +53,8 @@ class DataContext:
         """By worker index: follows the last step that a removed worker may have delivered here."""
         self.deliveries: dict[PeerId, Delivery] = {}
         """Of the evicted workers, until the owner of this context has reported them."""
+        self.exited_workers: dict[PeerId, str] = {}
+        """The names of the members that can deliver nothing more, and so count as absent."""
         self.stale_relay_ids: set[PeerId] = set()
         """Relays that still name an evicted worker. A new version would let it train on."""
         self.outbox = Outbox(

@@ -71,10 +71,17 @@ class RelayNode:
         for peer_id in sorted(self._workers.keys() - self._connected_workers - self._members):
             self._remove_member(peer_id)
 
+    def _record_exit(self, peer_id: PeerId) -> None:
+        """A server has confirmed that steps may go on without the worker."""
+        if peer_id in self._workers and self._aggregator and self._aggregator.service:
+            self._context.exited_workers[peer_id] = self._workers[peer_id].name
+            self._aggregator.service.receiver.rule.has_changed = True
+
     def _remove_member(self, peer_id: PeerId) -> None:
         self._removed_workers |= self._connected_workers & {peer_id}
         self._connected_workers.discard(peer_id)
         if self._workers.pop(peer_id, None) and self._aggregator:
+            self._context.exited_workers.pop(peer_id, None)
             self._announce_workers(self._aggregator)
             self._exit_without_workers(self._connected_workers)
 
@@ -168,8 +175,10 @@ class RelayNode:
                 self._handle_assignment(source, message, now)
             return
         for item in self._context.open_bundle(source, message) if self._aggregator else ():
-            if isinstance(item, WorkerRemoved):
+            if isinstance(item, WorkerRemoved) and item.is_evicted:
                 self._remove_member(item.peer_id)
+            elif isinstance(item, WorkerRemoved):
+                self._record_exit(item.peer_id)
             elif isinstance(item, Reply) and self._aggregator:
                 self._aggregator.handle_reply(source, item, now)
             elif isinstance(item, Establish) and self._aggregator:

@@ -87,6 +87,7 @@ class ServerExchange:
                     context.record_delivery(worker.peer_id, Delivery(worker.name, math.inf, 0))
         for peer_id in sorted(removed_ids):
             context.network.remove_peer(peer_id)
+            context.exited_workers.pop(peer_id, None)
         for relay_id, worker_ids in list(self._relayed_workers.items()):
             if self._worker_ids.isdisjoint(worker_ids) and not known_ids.isdisjoint(worker_ids):
                 context.network.remove_peer(relay_id)
@@ -102,6 +103,16 @@ class ServerExchange:
         self._update_hops(self._worker_ids - known_ids)
         for source, bundle in context.take_held_bundles():
             self.handle_message(source, bundle, self._now)
+
+    def record_worker_exit(self, peer_id: PeerId) -> None:
+        context = self._context
+        for worker in (item for item in self.assignment.workers if item.peer_id == peer_id):
+            context.exited_workers[peer_id] = worker.name
+            for service in filter(None, (hop.service for hop in self._hops)):
+                service.receiver.rule.has_changed = True
+            for relay_id, worker_ids in self._relayed_workers.items():
+                if peer_id in worker_ids:
+                    context.outbox.add_message(relay_id, WorkerRemoved(0, peer_id, False))
 
     def _forget_rerouted_relays(self) -> None:
         """A relay announces its workers only to its next hops, so any other's list gets stale."""

@@ -58,7 +58,7 @@ class NodeLost(Event, tag="node_lost"):
     inactive_ms: float | None = None
     """Since this leader last saw it advance or wait for a step, with working paths to its servers.
 
-    None if it never registered.
+    None if it never registered, and no launcher has reported its exit.
     """
     is_responsive: bool = False
     """Whether the reason is not silence, but an exit, a hung script or a failed path."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
+from ltps.control.exit_messages import WorkerExited
 from ltps.control.script_messages import (
     FinalBuffersProvided,
     FinalBuffersRequested,
@@ -201,6 +202,9 @@ class ServerNode(SessionNode):
         ):
             if self._handovers:
                 self._handovers.handle_message(message)
+        elif isinstance(message, WorkerExited):
+            if self.data_plane and SequentialStepsRequired not in self._persistent_messages:
+                self.data_plane.record_worker_exit(message.peer_id)
         elif isinstance(message, FinalBuffersRequested):
             if self._part_creator and (worker := self._assignments.workers.get(source)):
                 self._network.add_peer(worker)

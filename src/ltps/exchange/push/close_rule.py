@@ -144,6 +144,8 @@ class CloseRule:
             return False
         oldest_step, names = self.step - self._sync.staleness_bound, defaultdict(list)
         for sender in self._senders:
+            if sender.peer.peer_id in self._context.exited_workers:
+                continue
             if sender.find_oldest_undelivered_step(self.step, self._hop) <= oldest_step:
                 names[sender.peer.site].append(sender.peer.name)
         counts = {status.counts.site: status.counts for status in statuses}
@@ -187,7 +189,9 @@ class CloseRule:
             close_time = max(expiry_time, end_time + GRACE_FRACTION * self.timer.timeout_s)
             if now < close_time:
                 return close_time
-        names = self._budgets[status.counts.site].list_indebted_senders(status.late_names)
+        exited_names = self._context.exited_workers.values()
+        names = [name for name in status.late_names if name not in exited_names]
+        names = self._budgets[status.counts.site].list_indebted_senders(names)
         if names and status.is_awaited and status.stage != Stage.PRIVATE:
             self._log_delay(status, "computing_workers", True, names)
             return math.inf

@@ -230,6 +230,7 @@ class GradientReceiver:
             sender.find_oldest_undelivered_step(marker.step + 1, self.hop)
             for sender in self.senders.values()
             if sender.first_step <= marker.step
+            and sender.peer.peer_id not in self._context.exited_workers
         ]
         steps += [item.oldest_step for item in self._ended_messages if item.is_pending]
         step = min(steps, default=math.inf)

@@ -137,6 +137,8 @@ class WorkerRemoved(ShardMessage, frozen=True, tag=11):
     """A server tells a relay that one of its workers was evicted."""
 
     peer_id: PeerId
+    is_evicted: bool = True
+    """False if it has exited, and counts as absent until a leader evicts it."""
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True):
