@@ -280,6 +280,9 @@ class ClientTable:
             context.outbox.add_message(peer.peer_id, Unsubscribed(self._shard))
 
     def _replace_workers(self, relay: Sender, worker_ids: list[PeerId]) -> None:
+        new_ids = (self._routed.keys() & worker_ids) - self._relays.keys()
+        if new_ids and relay.streams[Stage.FIRST].last_marked:
+            relay.min_worker_count = relay.get_worker_count() + len(new_ids)
         relay.worker_count = max(sum(peer_id in self._routed for peer_id in worker_ids), 1)
         for peer_id in worker_ids:
             if peer_id in self._routed:

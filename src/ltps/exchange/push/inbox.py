@@ -80,6 +80,8 @@ class Sender:
     """Follows the last step of which a sealed message had a chunk."""
     worker_count: int = 1
     """Of a relay's subscription, until an end marker states it."""
+    min_worker_count: int = 0
+    """Of a relay that workers have joined, until an end marker includes them."""
     streams: dict[Stage, MessageStream] = field(
         default_factory=lambda: {stage: MessageStream() for stage in Stage}
     )
@@ -144,7 +146,9 @@ class Sender:
 
     def get_worker_count(self) -> int:
         last_marked = self.streams[Stage.FIRST].last_marked
-        return last_marked.marker.worker_count if last_marked else self.worker_count
+        if last_marked is None:
+            return self.worker_count
+        return max(last_marked.marker.worker_count, min(self.min_worker_count, self.worker_count))
 
     def get_ended_message(self, step: int, stage: Stage = Stage.FIRST) -> "IncomingMessage | None":
         message = self.streams[stage].messages.get(step)
@@ -275,6 +279,10 @@ class Inbox:
                 message, marker.chunk_count - marker.carried_chunk_count
             )
         message.marker, message.marker_time, message.end_time = marker, now, None
+        if marker.stage == Stage.FIRST and marker.worker_count >= min(
+            sender.min_worker_count, sender.worker_count
+        ):
+            sender.min_worker_count = 0
         sync = self._context.config.sync
         message.needs_all_chunks = (
             marker.is_flush
