@@ -100,3 +100,15 @@ def test_wait_that_spans_a_failover_is_not_checkable_in_logs_of_release_0_3():
     verification = verify_records(list(convert_to_release_0_3(result.records)))
     assert not verification.violations
     assert verification.promises[2].status == "not checkable"
+
+
+def test_wait_for_readers_counts_if_a_rollback_ends_it():
+    """Shard 0 closes the step of the first returning worker just after shard 1 was lost."""
+    faults = [
+        Fault("kill", "worker", 2, 0.2),
+        Fault("kill", "server:1", 0.02, 0.008, "node_joined"),
+    ]
+    result = run_job(faults, {"cluster.worker_count": 1, "cluster.shard_count": 2})
+    longest = find_longest_step(result)
+    assert (longest["generation"], longest["interval_ms"] > 2000) == (1, True)
+    assert_longer_miss_is_unexplained(result, 3000)

@@ -377,6 +377,7 @@ class JobController:
                 if not (self._membership.has_job_started or self._failed_attempt_count):
                     self._progress_time = self._clock.now  # The wait for the stores has ended.
                 if self._generation and self._checkpoints:
+                    self._generation.readers.log_unended_wait()
                     self._previous_workers = self._generation.workers
                     self._checkpoint_time = self._checkpoints.last_start
                 self._generation = self._checkpoints = self._placement = None

@@ -274,6 +274,11 @@ class ReaderTracker:
         scopes = {self._get_scope(index) for index in reader_set} if candidates else set()
         return sorted(index for index in candidates if self._get_scope(index) not in scopes)
 
+    def log_unended_wait(self) -> None:
+        """Call it when a rollback replaces the generation, so that the log has the wait's time."""
+        if self._logged.is_waiting:
+            self._cluster.events.emit(self._logged)
+
     def describe_wait(self) -> str | None:
         if not self._logged.is_waiting:
             return None
