@@ -27,3 +27,5 @@ Results were named by their path from each frame, so a helper's reference to a l
 A persistent validation loader draws its base seed once per process.
 A value that is derived from the initial weights cannot be told from one that is derived from the data or the settings, which a resume may change.
 An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.
+
+The finder's script for hidden variables also changes what a LambdaLR reads, so its job now stops at that change, also without a restore.

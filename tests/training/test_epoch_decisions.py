@@ -98,15 +98,6 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         for batch in trainer.iterate_batches(generator.permutation(5).tolist()):
             train_batch(batch, generator.random())
 """
-LAST_LOSS = """
-scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
-with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
-    for epoch in range(5):
-        for batch in trainer.iterate_batches(range(3)):
-            loss = torch.tensor(9.0 - epoch - 2 * batch)
-            train_batch(batch)
-        scheduler.step(loss.item())
-"""
 
 
 def train_script(tmp_path, script, faults):
@@ -129,7 +120,6 @@ SCRIPTS = {
     "phases": PHASES.format(condition="True"),
     "stopping_object": STOPPING_OBJECT,
     "returned_total": RETURNED_TOTAL,
-    "last_loss": LAST_LOSS,
     "loader_in_state": LOADER_IN_STATE,
     "process_augmentation": PROCESS_AUGMENTATION,
     "zipped_loader": ZIPPED_LOADER,

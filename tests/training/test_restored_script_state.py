@@ -104,3 +104,39 @@ def test_change_of_a_variable_that_a_schedule_reads_is_refused(jobs, function, n
     job_file = write_job(jobs, RATE_VARIABLES.format(function=function), SINGLE_WORKER)
     job = jobs.run_job(job_file, ExitCode.FAILED)
     assert f"a scheduler's function reads {name}, which has changed" in job.read_output()
+
+
+LAST_LOSS = """
+model = UseCounts(1)
+optimizer = SGD(model.parameters(), 0.3)
+with Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for target in trainer.iterate_batches(range(3)):
+            loss = (model.counts - target).square().sum()
+            trainer.minimize_loss(loss)
+        if epoch == 1:
+            wait_for_stop_signal()
+        optimizer.param_groups[0]["lr"] = 0.1 * loss.item()
+"""
+PERSISTENT_LOADERS = """
+class Samples(data.IterableDataset):
+    def __iter__(self):
+        yield from random.sample(range(20), 20)
+
+torch.manual_seed(1)
+loaders = [data.DataLoader(Samples(), 2, num_workers=1, persistent_workers=True) for _ in "ab"]
+model = UseCounts(20)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for loader in 3 * loaders:
+        for batch in trainer.iterate_batches(loader):
+            trainer.minimize_loss(model(batch))
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "interruption"),
+    [(LAST_LOSS, STOP_SIGNAL), (PERSISTENT_LOADERS, 23)],
+    ids=["loss_after_the_loop", "persistent_loaders"],
+)
+def test_unchanged_script_resumes(jobs, script, interruption):
+    assert_resume_equals_pytorch(jobs, script, [interruption])

@@ -315,8 +315,9 @@ class VariableMonitor:
             if not (slot.group or callable(slot.value) or self._is_managed(slot.value)):
                 for key in list(get_record_attributes(slot.value)):
                     self._add_slot(name, slot._replace(group=name), (key,))
-        is_output = type(slot.value) is Tensor and slot.value.grad_fn is not None
-        if not ((is_output and not slot.is_result) or self._is_managed(slot.value)):
+        # An attribute such as `model.auxiliary_loss` comes from the step's own forward pass.
+        is_output = "." in name and type(slot.value) is Tensor and slot.value.grad_fn is not None
+        if not (is_output or self._is_managed(slot.value)):
             self._slots.setdefault(name, slot)
 
     def _is_managed(self, value: object) -> bool:
