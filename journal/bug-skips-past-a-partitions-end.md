@@ -7,6 +7,9 @@
 **Fix.** Workers log `batch_missing` for each StopIteration of `load_batch`. The report charges such a substitute's step to its own partition, and
 subtracts from absences the steps without a batch, and those after the worker's `data_ended`.
 
+**Failed attempt.** Trusting every `batch_missing` hid 53 of 59 skipped batches when the substitute's host lacked the data. They now count only after
+the partition's last trained step, and if a substitute has trained a batch of it.
+
 **What remains.** A worker that is lost before its end leaves that end known only from the substitutes' turns, so the count can be high by about one rotation;
 without substitutes, by the rest of the absence. Batches were skipped in that case anyway.
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.analysis.data_coverage import PartitionCounts
 from tests.support.scripts import write_job
 
 SCRIPT = """
@@ -43,3 +44,15 @@ def test_reported_counts_equal_those_of_the_model(jobs, kill_step):
         assert 0 <= row["skipped_count"] - (part == 0).sum() <= max_excess_count
     if kill_step > 20:
         assert (report["skipped_batch_count"], report["verdict"]["level"]) == (0, "good")
+
+
+@pytest.mark.parametrize(("last_trained_step", "expected"), [(19, 0), (99, 0), (21, 37)])
+def test_missing_batches_count_as_an_end_only_after_the_last_trained_one(
+    last_trained_step, expected
+):
+    """A substitute whose host lacks the data finds no batch either."""
+    counts = PartitionCounts(missing_steps=set(range(23, 60, 2)))
+    counts.last_trained_step = last_trained_step
+    if last_trained_step > 20:
+        counts.substituted_steps.add(1, 21)
+    assert counts.count_steps_without_batch([(1, 20, 60)], {}, 2) == expected

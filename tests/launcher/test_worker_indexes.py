@@ -11,8 +11,10 @@ from tests.launcher.scripts import create_script
 from tests.support.scripts import STOP_AT_MARKER
 
 
-@pytest.mark.parametrize("lost_directory", ["second", "output/coordinator"])
-def test_hosts_keep_their_indexes_if_they_start_in_another_order(jobs, lost_directory):
+@pytest.mark.parametrize(
+    "lost_names", ["second", "output/coordinator", "second output/coordinator"]
+)
+def test_hosts_keep_their_indexes_if_they_start_in_another_order(jobs, lost_names):
     script = create_script(in_step=STOP_AT_MARKER)
     job_file = jobs.write_job(script, {"cluster.worker_count": 2, "data.scope": "worker"})
     options = {"run_coordinator": True, "server_count": 2, "worker_count": 0}
@@ -25,7 +27,8 @@ def test_hosts_keep_their_indexes_if_they_start_in_another_order(jobs, lost_dire
     for host in job, *hosts:
         host.wait_for_exit(ExitCode.TERMINATED)
 
-    shutil.rmtree(jobs.directory / lost_directory)
+    for name in lost_names.split():
+        shutil.rmtree(jobs.directory / name)
     (jobs.directory / "finish").touch()
     start_time = time.time()
     job = jobs.start_node(job_file, "output", **options)
@@ -35,4 +38,4 @@ def test_hosts_keep_their_indexes_if_they_start_in_another_order(jobs, lost_dire
     jobs.start_node(job_file, "first", worker_count=1)
     job.wait_for_exit()
     joins = job.read_events("node_joined", name="worker:0")
-    assert {event["node_host"] for event in joins} == {first_host}
+    assert max(joins, key=lambda event: event["time"])["node_host"] == first_host

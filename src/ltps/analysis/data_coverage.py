@@ -57,6 +57,7 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """Those for which some worker has found that the partition has no batch."""
     end_steps: dict[int, int] = {}
     """By generation: the first step for which its worker had no data."""
+    last_trained_step: int = -1
 
     def add_end(self, generation: int, step: int) -> None:
         self.end_steps[generation] = min(step, self.end_steps.get(generation, step))
@@ -68,9 +69,12 @@ class PartitionCounts(msgspec.Struct, array_like=True):
 
         Substitutes take turns with absent workers, so `missing_steps` has gaps below `max_gap`.
         """
-        pairs = itertools.pairwise(sorted(self.missing_steps))
+        # A substitute's host may lack the data, so only the end of what substitutes read counts.
+        missing = {step for step in self.missing_steps if step > self.last_trained_step}
+        missing = missing if self.substituted_steps.count else set()
+        pairs = itertools.pairwise(sorted(missing))
         gaps = (range(first, last) for first, last in pairs if last - first <= max_gap)
-        steps, count = sorted(self.missing_steps.union(*gaps)), 0
+        steps, count = sorted(missing.union(*gaps)), 0
         for generation, first, stop in ranges:
             stop = max(first, min(stop, restored_steps.get(generation, stop)))
             end = max(first, min(stop, self.end_steps.get(generation, stop)))

@@ -419,6 +419,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         if event.step in partition.missing_steps:
             partition = own_partition
         partition.trained_count += 1
+        partition.last_trained_step = max(partition.last_trained_step, event.step)
         own_partition.add_push(process.header.incarnation, event.generation, event.step)
         if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.

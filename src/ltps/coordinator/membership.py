@@ -236,6 +236,8 @@ class Membership:
             candidates.append(registration.previous_index)  # The metadata was lost.
         index = next((index for index in candidates if index is not None), None)
         if index is None:
+            index = self._reclaim_index(registration)
+        if index is None:
             index = self._choose_index(registration)
         is_new_worker = slot.role == "worker" and registration.index is None
         if is_new_worker and index is not None and not self.can_read_partition(registration, index):
@@ -296,6 +298,8 @@ class Membership:
             holder = self._by_role[role].get(record.index)
             is_other_site = scope != "global" and record.site != registration.site
             if not self.has_job_started:
+                if is_other_site and record.site in self._context.config.cluster.sites:
+                    return False
                 if (is_other_site or scope == "worker") and not has_all_workers():
                     return False  # The host with that partition's data may still be starting.
                 return holder is None or (role == "worker" and not holder.is_responsive)
@@ -304,6 +308,16 @@ class Membership:
             return self.is_lost(holder.peer.peer_id) if holder else self._is_detector_reliable()
 
         return self.indexes.choose_index(registration.slot, registration.site, can_reassign)
+
+    def _reclaim_index(self, registration: messages.Register) -> int | None:
+        """Take a worker's previous index from one that got it only by arriving earlier."""
+        index = registration.previous_index
+        holder = None if index is None else self._by_role["worker"].get(index)
+        if self.has_job_started or holder is None or holder.registration.previous_index == index:
+            return None
+        reason = f"host {registration.slot.host_id} has the data of {holder.peer.name}"
+        self.evict_process(holder.peer.peer_id, reason)
+        return index
 
     def _has_all_workers(self, new_slot: messages.Slot) -> bool:
         """Return whether the workers that have an index or wait for one fill the job."""
