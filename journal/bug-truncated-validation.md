@@ -7,10 +7,10 @@
 **Cause.** A worker survives the signal, and only the source of `iterate_batches` was checked for it.
 
 **Fix.** If a worker has had child processes and a signal has arrived, the `average_metrics` of a validation does not return. The stop
-checkpoint has the state from before the validation, so the resume repeats it. If the launcher has got no signal, the script restarts.
+checkpoint has the state from before the validation, so the resume repeats it. If the job is not stopping, as when only one host leaves, the script restarts, which costs a rollback.
 
 **Failed attempt.** A model tester showed three faults of the first version. It ignored a signal before the last step, although a process may be older. It stalled
-for the hang timeout after a signal to one worker alone. One unreaped child delayed every mean.
+for the hang timeout after a signal to one worker or one host alone. One unreaped child delayed every mean.
 
 **Cost.** A validation's mean waits 0.2 s if a child process has ended since the last one, since the signal may have reached that first.
 

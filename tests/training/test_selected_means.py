@@ -255,3 +255,20 @@ with Trainer(model, SGD(model.parameters(), 2.0), state=state) as trainer:
     assert [item["values"] for item in events] == [
         {"step_count": step, "score": 2 * step} for step in (3, 6)
     ]
+
+
+def test_signal_that_does_not_stop_the_job_repeats_the_validation(jobs):
+    script = """
+    import subprocess
+
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for _ in trainer.iterate_batches(range(3)):
+            trainer.minimize_loss(model(0))
+        command = f"echo 1; mkdir {DIRECTORY}/sent && kill $PPID $$; echo 2"
+        lines = subprocess.run(command, shell=True, capture_output=True).stdout.split()
+        trainer.average_metrics({"score": len(lines)})
+    """
+    job = jobs.run_job(write_job(jobs, script, SETTINGS | SINGLE_WORKER))
+    (event,) = job.read_events("metrics", source="evaluation")
+    assert (event["values"], job.load_model()["counts"]) == ({"score": 2}, 3)

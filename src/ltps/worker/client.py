@@ -367,6 +367,9 @@ class WorkerClient:
             self.on_finished()
         return self.has_finished
 
+    def is_job_stopping(self) -> bool:
+        return self._control is not None and self._control.is_job_stopping
+
     def wait_for_job_end(self, timeout_s: float) -> None:
         """Raise JobEndedError once the node has closed, or return after `timeout_s`."""
         deadline = time.monotonic() + timeout_s

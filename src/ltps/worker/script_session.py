@@ -62,6 +62,10 @@ class ScriptSession(SessionNode):
         return bool(self._offer and self._offer.generation >= self._generation and not self._result)
 
     @property
+    def is_job_stopping(self) -> bool:
+        return self._reply.is_stopping or self.job_outcome is not None
+
+    @property
     def finish_step(self) -> float:
         """The first step that a script has asked all workers not to start."""
         if (request := self.finish_request) is None:
