@@ -14,6 +14,8 @@
 **Failed attempt.** Counting every evicted process as lost also explained one that was silent without any pause or outage in its log, as when ltps
 blocks it. `test_last_step_waits_for_a_paused_worker_until_its_eviction` caught that. Only a worker that still sent heartbeats counts now.
 
+Counting unanswered probes of an excluded server that no worker used let `inactive_ms` grow without bound; a review found that.
+
 **Cost.** One integer per heartbeat.
 
 **Tests.** tests/analysis/test_false_violations.py, and tests/simulation/test_lost_worker_causes.py, which also checks that a longer miss stays a violation.

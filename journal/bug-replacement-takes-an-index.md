@@ -8,12 +8,10 @@ Lost coordinator metadata had the same effect.
 **Cause.** Before the job started, every index whose process had not registered yet was free. Only the metadata recorded the indexes.
 
 **Fix.** If `data.scope` binds a partition to a host or a site, a new worker takes a recorded index only once the workers that are present fill the job,
-or once the job has started without the others. Each such worker also keeps its index in its directory, and gets it again if no record has it.
+also after the job has started without some. Each such worker also keeps its index in its directory, and gets it again if no record has it.
 
 A review found two gaps. If both records were lost, the new worker took an unused index; until the job starts, the worker that had that index now evicts it.
 And a spare of another site completed the count; a worker no longer takes the index of another configured site.
-
-**What remains.** A healthy host that arrives after the job has started without it can find its index taken.
 
 **Cost.** A replacement's script waits in `get_worker_index()` until the other hosts have started. Two replaced hosts still get their indexes by arrival.
 

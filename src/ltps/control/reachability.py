@@ -23,6 +23,7 @@ class ReachabilityMonitor:
         self._network = network
         self._clock = clock
         self._servers: PeerList = {}
+        self._selected: PeerList = {}
         self._unanswered_since: dict[PeerId, float] = {}
         self._answer_times: dict[PeerId, float] = {}
         self._never_reached: set[PeerId] = set()
@@ -41,7 +42,7 @@ class ReachabilityMonitor:
         for peer_id in self._servers.keys() - servers.keys():
             self._clear_probe(peer_id)
             self._answer_times.pop(peer_id, None)
-        self._servers = servers
+        self._servers, self._selected = servers, selected
 
     def handle_probe(self, source: PeerId, probe: ReachabilityProbe) -> None:
         if probe.is_reply:
@@ -89,8 +90,9 @@ class ReachabilityMonitor:
         ][:_MAX_REPORTED_COUNT]
 
     def measure_unanswered_s(self) -> float:
-        """Return for how long a path may have been failing. Servers are probed in rotation."""
-        times = (self._answer_times.get(*item) for item in self._unanswered_since.items())
+        """Return for how long a path in use may have failed. Servers are probed in rotation."""
+        items = (item for item in self._unanswered_since.items() if item[0] in self._selected)
+        times = (self._answer_times.get(*item) for item in items)
         return self._clock.now - min(times, default=self._clock.now)
 
     def has_reached_all_servers(self) -> bool:

@@ -297,11 +297,11 @@ class Membership:
         def can_reassign(record: IndexRecord) -> bool:
             holder = self._by_role[role].get(record.index)
             is_other_site = scope != "global" and record.site != registration.site
+            if (is_other_site or scope == "worker") and not has_all_workers():
+                return False  # The host with that partition's data may still be starting.
             if not self.has_job_started:
                 if is_other_site and record.site in self._context.config.cluster.sites:
                     return False
-                if (is_other_site or scope == "worker") and not has_all_workers():
-                    return False  # The host with that partition's data may still be starting.
                 return holder is None or (role == "worker" and not holder.is_responsive)
             if role != "worker" or is_other_site:
                 return False

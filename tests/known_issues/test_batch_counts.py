@@ -1,0 +1,14 @@
+"""The report's skipped batches must equal those that the model lacks."""
+
+from tests.analysis.test_ended_partitions import SCRIPT
+from tests.known_issues.support import mark_known_issue
+from tests.support.scripts import write_job
+
+
+@mark_known_issue("no log shows where an absent worker's partition ends", strict=False)
+def test_worker_that_is_lost_before_its_end_skips_no_batch_after_it(jobs):
+    script = "import os, time\n" + SCRIPT.replace("KILL_STEP", "15")
+    settings = {"job.step_count": None, "data.scope": "worker", "sync.loss_limit": 0.6}
+    job = jobs.run_job(write_job(jobs, script, settings))
+    skipped_count = (job.load_model()["weight"].ravel()[120:] == 0).sum()
+    assert job.get_report()["partition_batches"][1]["skipped_count"] == skipped_count
