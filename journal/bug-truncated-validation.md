@@ -11,6 +11,7 @@ checkpoint has the state from before the validation, so the resume repeats it. I
 
 **Failed attempt.** A model tester showed three faults of the first version. It ignored a signal before the last step, although a process may be older. It stalled
 for the hang timeout after a signal to one worker or one host alone. One unreaped child delayed every mean.
+The second never forgot a signal to one worker, and failed the final validation. One from before the last step now counts only if the launcher got it too.
 
 **Cost.** A validation's mean waits 0.2 s if a child process has ended since the last one, since the signal may have reached that first.
 

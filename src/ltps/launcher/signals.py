@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.worker.child_processes import record_stop_signal
+from ltps.worker.child_processes import record_launcher_signal, record_stop_signal
 
 STOP_SIGNALS = (
     signal.SIGTERM,
@@ -28,6 +28,7 @@ def record_stop_signals() -> list[signal.Signals]:
 
     def handle_signal(number: int, _: object) -> None:
         nonlocal last_time
+        record_launcher_signal()
         if time.monotonic() - last_time > DUPLICATE_INTERVAL_S:
             last_time = time.monotonic()
             received.append(signal.Signals(number))

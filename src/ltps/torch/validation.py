@@ -17,7 +17,7 @@ from ltps.control.clock import get_hang_timeout
 from ltps.logs.script_events import ScriptPaused
 from ltps.torch.remote_table import lookup_lock
 from ltps.torch.validated_weights import ValidatedWeights
-from ltps.worker.child_processes import StopSignalMonitor
+from ltps.worker.child_processes import StopSignalMonitor, is_launcher_stopping
 from ltps.worker.client import WorkerClient
 
 _MIN_LOGGED_PAUSE_S = 0.02
@@ -105,9 +105,11 @@ class ValidationMonitor:
         has_validated = is_best or self._pause_start is not None or not self._model.training
         if has_validated:
             self._script_signals.wait_after_child_exit()
-        if (self._script_signals if has_validated else self._step_signals).is_data_suspect():
+        # An earlier signal that the launcher did not get was not sent to all processes.
+        is_any_age = has_validated and is_launcher_stopping()
+        if (self._script_signals if is_any_age else self._step_signals).is_data_suspect():
             client.wait_for_job_end(client.config.cluster.failure_timeout_s)
-            if client.is_job_stopping():
+            if client.is_job_stopping() and is_launcher_stopping():
                 client.wait_for_job_end(get_hang_timeout(client.config))
             client.restart_script()  # The job continues, and needs this worker's mean.
 

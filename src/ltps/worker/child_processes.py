@@ -24,6 +24,15 @@ SIGNAL_DELAY_S = 0.2
 
 _stop_signal_time = ctypes.c_double.from_buffer(mmap.mmap(-1, 8))
 """Shared by a launcher's processes, since a script may replace its own signal handlers."""
+_launcher_signal_time = ctypes.c_double.from_buffer(mmap.mmap(-1, 8))
+
+
+def record_launcher_signal() -> None:
+    _launcher_signal_time.value = time.monotonic()
+
+
+def is_launcher_stopping() -> bool:
+    return _launcher_signal_time.value > 0
 
 
 def record_stop_signal() -> None:
