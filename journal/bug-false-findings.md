@@ -9,7 +9,7 @@ Each failed the gate of a good night, or a seed.
 | "Accepted the message of relay:0 a second time" with a spare host | A relay keeps the index of its first worker, also when that index moves to another relay | `step_closed` has the relays' ids |
 | "The logs lack 53% of the steps of shard 2" after a kill and a resume on more shards | Every shard, and every worker with an incomplete log, was expected in every step | The summary keeps each generation's size |
 | Equal loss of 6% between hosts named a relay | Its reference was a relay on its server's own host | Loss is compared per chunk that crosses the network. Traffic within a host is compared apart |
-| The same after a drain (found by an independent model tester of the promises) | Each sender had one share of network traffic for the whole run, even over all servers that its site ever used | The share follows the chunks that each server received in each step bucket. `test_uniform_loss_names_nobody_after_a_drain` |
+| The same after a drain (found by an independent model tester of the promises) | Each sender had one share of network traffic for the whole run, even over all servers that its site ever used | The share follows the chunks that each server received in each step bucket. A sender that alone crosses the network has no peer, which at first hid its 25% loss; it is now held to 10%. `test_uniform_loss_names_nobody_after_a_drain` |
 | Unequal chunk totals on a standby's host that had lost its disk | An evicted worker had no log there, but its successor had | Totals are compared only if each dropped worker has a log |
 | `1806385 --relays`: a duplicate | A relay's sum counted as applied once an aggregator had accepted it | That aggregator's step must have reached the shard |
 | `1506571 --relays`: unequal chunk totals | A simulated relay that was killed before its first step had no log. A real one logs `process_started` | The simulator logs it too |

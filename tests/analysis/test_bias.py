@@ -191,3 +191,15 @@ def test_uniform_loss_names_nobody_after_a_drain(lossy_worker_drop, expected):
     assert result.get_records("shard_activated")
     summary = summarize_records(result.records)
     assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected
+
+
+@pytest.mark.parametrize(("drop", "expected"), [(0.1, []), (0.25, ["worker:1"])])
+def test_only_sender_on_another_host_is_named_above_the_promised_loss(drop, expected):
+    settings = {"cluster.sites": ["a"], "cluster.worker_count": 2, "cluster.shard_count": 1}
+    config = create_config(settings | {"job.step_count": 150, "transport.mtu": 576})
+    workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.01)
+    rules = [FaultRule(source="worker:1", drop=drop)]
+    summary = summarize_records(
+        run_scenario(Scenario(0, config, workload, rules, hosts_per_site=2)).records
+    )
+    assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from ltps.analysis.delivery import DeliverySeries, compute_network_shares, format_link, parse_link
 from ltps.analysis.series import StepSeries, divide_or_zero
 from ltps.analysis.text import format_clock_time
+from ltps.analysis.verification.loss_statistics import PROMISED_LOSS_FRACTION
 
 MIN_EXCESS = 0.04
 """Above the 1-3% by which ordinary inter-site links differ from links within a site."""
@@ -265,15 +266,29 @@ def _find_loss_outliers(
     local = {name: (shares[name] == 0).astype(float) for name in names if name in shares}
     local_names = {name for name, mask in local.items() if mask.any()}
     remote_names = {name for name in names if name not in shares or shares[name].any()}
-    return _find_outliers(series, local_names, local) + _find_outliers(series, remote_names, shares)
+    found = _find_outliers(series, local_names, local) + _find_outliers(
+        series, remote_names, shares
+    )
+    # The only row that crosses the network has no peer, so it is held to the promised loss.
+    has_no_peer = sum(1 - mask for mask in local.values()) == 1
+    if np.any(has_no_peer):
+        masks = {
+            name: np.broadcast_to(has_no_peer, mask.shape) * 1.0 for name, mask in local.items()
+        }
+        allowed = {name: PROMISED_LOSS_FRACTION * shares[name] for name in local}
+        found_names = {outlier.name for outlier in found}
+        solitary = _find_outliers(series, local, masks, allowed)
+        found += [outlier for outlier in solitary if outlier.name not in found_names]
+    return found
 
 
 def _find_outliers(
     series: StepSeries,
     selection: Collection[str] | None = None,
     shares: _Shares | None = None,
+    allowed: _Shares | None = None,
 ) -> list[_Outlier]:
-    """`shares` are the parts of each row's total that can fail."""
+    """`shares` are the parts of each row's total that can fail, and `allowed` those that may."""
     names, array = series.to_array(selection)
     if len(names) < 2 or not array[..., 0].any():
         return []
@@ -282,10 +297,13 @@ def _find_outliers(
         factors = np.array([shares.get(name, np.ones(total.shape[1])) for name in names])
         failed = failed * (factors > 0)
         total = np.maximum(total * factors, failed)
+    excess = failed
+    if allowed:
+        excess = np.maximum(failed - np.array([allowed[name] for name in names]) * total, 0)
     is_flagged = np.zeros(failed.shape, bool)
     peer_failed = np.zeros(failed.shape)
     for window in _iterate_windows(failed.shape[1]):
-        is_outlier, peer_fractions = _test_window(failed[:, window], total[:, window])
+        is_outlier, peer_fractions = _test_window(excess[:, window], total[:, window])
         is_flagged[:, window] |= is_outlier
         np.copyto(peer_failed[:, window], peer_fractions * total[:, window], where=is_outlier)
 
