@@ -29,3 +29,8 @@ A value that is derived from the initial weights cannot be told from one that is
 An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.
 
 The finder's script for hidden variables also changes what a LambdaLR reads, so its job now stops at that change, also without a restore.
+
+**Regressions**, found by a reviewing model. A restored flag or cache key kept its branch from registering a hook or refilling a buffer, which gave wrong weights silently.
+A differing integer, flag or string that is no counter now prevents the restore of its group. A tensor whose `grad` the script may read is not replaced,
+and a stateful source whose consumed data is gone is compared in its last batch only.
+Still open, as refusals: a script with `state` that only logs an oversized result, and an unchanged script whose skipped epoch takes a branch with another loop.

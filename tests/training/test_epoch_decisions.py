@@ -138,3 +138,17 @@ def test_restore_that_misses_the_end_of_a_phase_is_refused(tmp_path):
             tmp_path, PHASES.format(condition="not trainer.is_skipping"), {10: "preemption"}
         )
     assert re.search(r"loop 3 is at line \d+, but was at line \d+", error.value.outcome.reason)
+
+
+def test_flag_is_not_restored_without_the_effect_of_its_branch(tmp_path):
+    script = """
+is_late, weight = False, 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and not is_late:
+            is_late, weight = True, 0.5
+            model.register_forward_hook(lambda *_: torch.ones(1, requires_grad=True))
+        (loss := weight * model(torch.zeros(1))).backward()
+        train_batch(loss.item())
+"""
+    assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})

@@ -45,7 +45,7 @@ PAIR_STEP = f"batch = batch * pair[1]\n{STEP}"
 LOST_VARIABLES = [
     ("beta", f"beta *= 0.9; {STEP}"),
     ("beta", f"{STEP}\nlower_beta()"),
-    ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index\n{STEP}"),
+    ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index / 2\n{STEP}"),
     ("count", f"count += 1\nfor group in optimizer.param_groups: group['lr'] = count\n{STEP}"),
     ("count", f"{STEP}\ncount += 1\nif count == 15: break"),
     ("options.beta", "options.beta /= 2\n(model(batch) * options.beta).backward()\ntrainer.step()"),

@@ -123,6 +123,9 @@ class IterationResults:
             # A duration since the earlier run's reading of a clock would include the interruption.
             if not is_new or path not in results or self._clocks.has_reading(value):
                 return value
+            is_tracked = isinstance(value, Tensor) and value.requires_grad
+            if is_tracked and (value.retains_grad or value.is_leaf):
+                return value  # The script may read its `grad`.
             if not isinstance(saved := results[path], bytes):
                 is_equal = _compute_checksum(saved) == _compute_checksum(value)
                 return value if is_equal else saved

@@ -135,7 +135,12 @@ class PassReplay:
         batches are thus refused only if the replay has reached the position of that state.
         """
         adapter, cursor = self.adapter, self.cursor
-        iterator, batches = self._read_from_start(read, cursor)
+        try:
+            iterator, batches = self._read_from_start(read, cursor)
+        except Exception:  # Data that was consumed may be gone, which the state does not need.
+            if getattr(adapter.loader, "next_iter_state", None):
+                adapter.loader.next_iter_state = None
+            return None
         if not (fields := self._find_changed_fields()):
             return iterator, batches
         del iterator

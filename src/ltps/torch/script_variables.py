@@ -172,7 +172,12 @@ class VariableMonitor:
         values = self._read_values()
         if is_comparable and saved.saved_values is not None and saved.input_crc == self._input_crc:
             saved_values = SavedValues(**saved.saved_values)
-            self._values.restore_values(self._slots, self._loop_count, saved_values)
+            counters = {
+                name.partition(" % ")[0]
+                for name, variable in self._variables.items()
+                if variable.store is Store.CUMULATIVE
+            }
+            self._values.restore_values(self._slots, self._loop_count, saved_values, counters)
             values = self._read_values()
         if is_comparable:
             actual = self._describe_slots(saved.values.keys()) | values

@@ -22,6 +22,7 @@ _MAX_WEIGHT_COPY_BYTES = 1 << 22
 _MAX_TOTAL_BYTES = 1 << 23
 _ITEM_BYTES = 64
 """What each item of a container counts as, which bounds the time of a comparison."""
+_GUARD_TYPES = (int, np.integer, np.bool_, str, type(None))
 _CONTAINER_TYPES = (list, tuple, set, deque, dict)
 
 
@@ -86,13 +87,25 @@ class VariableValues:
                 saved.unsaved[name] = group, type(value).__name__
         return saved
 
-    def restore_values(self, slots: dict[str, Slot], loop_count: int, saved: SavedValues) -> None:
-        """Skip each group that has a differing value which `saved` lacks."""
+    def restore_values(
+        self, slots: dict[str, Slot], loop_count: int, saved: SavedValues, counters: set[str]
+    ) -> None:
+        """Skip each group that has a differing guard, or a differing value which `saved` lacks.
+
+        A guard is a flag or a key other than `counters`. Its branch may have effects beyond the
+        slots, such as a hook or a refilled buffer, and must run again.
+        """
         own = self.save_values(slots, loop_count)
         own_unsaved = {name: own.unsaved[name] for name in own.unsaved.keys() - saved.values.keys()}
         differences = saved.unsaved.items() ^ own_unsaved.items()
         unknown = [item for item in saved.unsaved.values() if item[1] is None]
         skipped_groups = {group for group, _ in (*unknown, *(item for _, item in differences))}
+        for name, slot in slots.items():
+            history = self._histories[name]
+            data, _ = saved.values.get(name, (history.first_data, False))
+            is_different = data != history.data and not (name in counters or slot.is_result)
+            if data and is_different and isinstance(decode_value(data), _GUARD_TYPES):
+                skipped_groups.add(slot.group)
         for name, (value, assign, group, _) in slots.items():
             history = self._histories[name]
             data, is_replaced = saved.values.get(name, (history.first_data, False))
@@ -113,7 +126,7 @@ class VariableValues:
         for name, (value, _, group, is_result) in slots.items():
             history = self._histories[name]
             was_unset = history.first_value is None or history.first_value is ...
-            is_lazy = group and (was_unset or history.first_key == ("dict",))
+            is_lazy = group and (was_unset or history.first_key == ("dict",) or type(value) is int)
             is_selected = name in saved.values or name in other_names or history.weight_checksum
             if not is_selected or is_result or is_lazy or group in cache_groups:
                 continue
