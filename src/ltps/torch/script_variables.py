@@ -176,7 +176,7 @@ class VariableMonitor:
                 name.partition(" % ")[0]
                 for name, variable in self._variables.items()
                 if variable.store is Store.CUMULATIVE
-            }
+            }.union(*(item.attributes for item in self._objects.values()))
             self._values.restore_values(self._slots, self._loop_count, saved_values, counters)
             values = self._read_values()
         if is_comparable:
