@@ -1,8 +1,11 @@
 """Scripts with their own epoch loop, and lookups before, between and after the epochs."""
 
+import time
+
 import numpy as np
 
 from ltps.exchange.assignment import ExitCode
+from tests.support.jobs import wait_until
 from tests.training.settings import EXACT_MODE
 
 EPOCH_SCRIPT = """
@@ -157,4 +160,30 @@ def test_scripts_that_cannot_run_twice_do_not_restart_in_turns(jobs):
     job.wait_for_event("step_closed", lambda event: event["step"] == 19 or event["generation"] > 3)
     assert len(job.read_events("generation_started")) == 3
     job.wait_for_exit()
+    assert job.load_model()["weight"].ravel().tolist() == [1] * 20
+
+
+def test_script_that_restarts_late_causes_no_further_rollback(jobs):
+    script = """
+        import os, pathlib, time, torch, ltps
+
+        marker = pathlib.Path(__file__).with_name("restarted")
+        model = torch.nn.Embedding.from_pretrained(torch.zeros(20, 1), freeze=False, sparse=True)
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 1)) as trainer:
+            try:
+                for index, ids in enumerate(trainer.iterate_batches(torch.arange(20))):
+                    (-model(ids)).sum().backward()
+                    trainer.step()
+                    if (trainer.generation, trainer.worker_index, index) == (1, 1, 9):
+                        os.kill(os.getpid(), 9)
+            finally:
+                while trainer.worker_index == 2 and not marker.exists():
+                    time.sleep(0.02)
+    """
+    job = jobs.start_job(jobs.write_job(script, EPOCH_SETTINGS))
+    wait_until(lambda: sum(e["name"] == "worker:0" for e in job.read_events("node_joined")) == 2)
+    time.sleep(1)  # For a premature rollback.
+    (jobs.directory / "restarted").touch()
+    job.wait_for_exit()
+    assert len(job.read_events("generation_started")) == 3
     assert job.load_model()["weight"].ravel().tolist() == [1] * 20

@@ -11,6 +11,7 @@ Invariants:
   means therefore wait for a lost worker, even without a leader, until a rollback replaces it.
 - A new process starts no step before the confirmation, which waits until every older one has
   followed the rollback. Scripts that cannot run twice in a process would else restart in turns.
+- One rollback admits the successors of all scripts that a restore has restarted.
 """
 
 from collections.abc import Collection
@@ -74,6 +75,11 @@ class SequentialSteps:
         initial_workers: Collection[PeerId],
     ) -> str | None:
         """Return one if any of `ready_workers` cannot continue among the generation's `workers`."""
+        if self._membership.restarting_indexes and any(
+            member.peer.peer_id in workers and _may_restart_script(member, generation)
+            for member in ready_workers
+        ):
+            return None
         names = format_names(
             member.peer.name
             for member in ready_workers
@@ -91,3 +97,11 @@ class SequentialSteps:
         if jump_generation == generation:
             return jump_step > self._required_step
         return worker.peer.peer_id not in initial_workers  # It has yet to start its first step.
+
+
+def _may_restart_script(worker: Member, generation: int) -> bool:
+    """Return whether its script still follows the rollback to `generation`, without waiting."""
+    heartbeat = worker.heartbeat
+    is_waiting = heartbeat and heartbeat.generation == generation and heartbeat.is_script_waiting
+    has_finished = worker.finish is not None and worker.finish.generation == generation
+    return not (worker.entered_generation == generation or is_waiting or has_finished)

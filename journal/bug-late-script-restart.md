@@ -1,0 +1,14 @@
+# A script that restarted later than the others caused another rollback
+
+**Found by** a model that fixed data positions, as a rare failure of `test_scripts_that_cannot_run_twice_do_not_restart_in_turns`.
+
+**Symptom.** After a rollback, two workers restarted their scripts 150 ms apart. The job took four generations instead of three. The model was right.
+
+**Cause.** The rollback that admits the successors began once every index had a process. A worker that had yet to restart counted as one.
+
+**Fix.** That rollback waits until each remaining script has entered the generation, has finished, or waits for ltps in it. The last case covers a validation
+before the first loop, which needs the successors.
+
+**Cost.** None: the generation could not have been confirmed before the slowest script had followed it.
+
+**Test.** `test_script_that_restarts_late_causes_no_further_rollback` in tests/training/test_epoch_loop.py.
