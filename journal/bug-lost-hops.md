@@ -21,3 +21,7 @@ Sending lost sums again was not tried: it needs deduplication across hops.
 
 A report that replacing a relay often costs two rollbacks did not repeat: eight killed or paused relays, in stateless and sequential jobs on one and two sites, cost one each.
 A rollback into an earlier loop restarts the script, which adds a second to the same checkpoint.
+
+**A relay whose last evicted worker had finished.** The oracle's check of partial batches found this in seed 43010019 with `--relays`. The loss counted only if the
+workers of that last eviction were unfinished, so the gradients that the relay held of the others were lost without a rollback. The leader now remembers each relay
+that has lost an unfinished worker, and a new leader assumes that of every relay. That can cost a rollback that was not needed. The test is in tests/simulation/test_partial_batches.py.

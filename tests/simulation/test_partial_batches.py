@@ -41,3 +41,11 @@ def test_relayed_worker_causes_a_rollback_only_between_its_rows_and_its_dense_gr
     simulation.faults.inject_fault(Fault("kill", "worker:2", 0.5))
     result = run_to_end(simulation)
     assert list_rollback_reasons(result) == [f"worker:2 {PARTIAL_BATCH_REASON}"] * rollback_count
+
+
+def test_lost_relay_is_detected_if_a_finished_worker_is_evicted_last():
+    workload = WorkloadOptions(compute_s=0.03, stop_steps=(1, 60, 60))
+    faults = [Fault("kill", "worker:0", 3, delay_s=0.3), Fault("kill", "relay", 0.01, 1e-5)]
+    settings = {"transport.host_relay": True, "cluster.failure_timeout_s": 1.0}
+    simulation = create_simulation(faults, settings, workload=workload, has_launchers=False)
+    assert list_rollback_reasons(run_to_end(simulation)) == ["lost the relay of worker:0"]

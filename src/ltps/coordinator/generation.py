@@ -246,7 +246,9 @@ class RunningGeneration:
         if is_sequential := self._sequential_steps.is_required:
             workers = encoder.peers
         members = self._membership.members
-        self._lost_relays.record_workers(encoder.peers, workers, self._finish_steps)
+        self._lost_relays.record_workers(
+            encoder.peers, workers, self._finish_steps, self.is_adopted
+        )
         if self._lost_relays.failure and not is_sequential:
             return
         self._unannounced_evictions += [
