@@ -37,4 +37,7 @@ The first version crashed a relay that reported to the hop of a new route, to wh
 **Cost.** Up to one checkpoint interval for such a loss. A stop signal at that moment saves no further checkpoint. The test errs toward a rollback
 if the worker's route has just moved, since its new hop knows nothing of the earlier messages.
 
+**Not fixed.** A model tester showed that the rollback also repeats a batch that has killed its worker, which used to be skipped. With direct workers and 5% loss,
+a batch that raises failed the job in 1 of 4 runs at `job.max_restart_count = 1`. One whose loading kills the worker cost 5 rollbacks, and 68 of 240 batches were skipped instead of 9.
+
 **Tests.** tests/simulation/test_partial_batches.py, and test_loss_accounting.py and test_interrupted_stages.py in tests/exchange.
