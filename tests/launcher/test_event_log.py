@@ -22,7 +22,7 @@ from ltps.logs.exchange_events import (
 )
 from ltps.logs.line_buffer import LineBuffer
 from ltps.logs.link_events import PeerUnresponsive
-from ltps.logs.segments import SegmentWriter
+from ltps.logs.segments import SegmentReader, SegmentWriter
 from ltps.logs.training_events import MetricsLogged
 from tests.support.jobs import wait_until
 
@@ -194,3 +194,16 @@ def test_shipping_distributes_fault_rules_and_their_time_origin(tmp_path):
     injector = shipper_faults.create_injector("restarted process")
     assert FaultFile.model_validate_json(shipper_faults.rules[1]).rule == [FaultRule(drop=0.5)]
     assert injector.time_origin == 40.0
+
+
+def test_follower_misses_no_event_if_one_segment_exceeds_max_bytes(tmp_path):
+    directory = get_log_root(tmp_path) / LOG_NAME
+    writer, reader = SegmentWriter(directory, max_bytes=1000), SegmentReader(directory)
+    padding, line_count = os.urandom(50_000).hex().encode(), 0
+    for sequence in range(40):
+        line = b'{"event":"worker_step","x":"%s","sequence":%d}' % (padding, sequence)
+        writer.append_lines([line])
+        writer.rotate_if_full()
+        line_count += len(reader.read_lines())
+    assert line_count == 40
+    assert len(list(directory.iterdir())) <= 2

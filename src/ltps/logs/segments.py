@@ -162,6 +162,7 @@ class SegmentWriter:
     """Appends lines to a new or existing log. Not thread-safe; methods raise OSError.
 
     Complete segments take at most `max_bytes`, and expired ones a quarter of that.
+    The newest complete segment is kept whatever its size.
     """
 
     def __init__(self, directory: Path, max_bytes: int) -> None:
@@ -206,8 +207,10 @@ class SegmentWriter:
         path = _get_path(self._directory, self._segment, _ACTIVE)
         _write_compressed(_get_path(self._directory, self._segment, _COMPRESSED), path.read_bytes())
         path.unlink()
-        self._segment, self._size = None, 0
+        newest_start, self._segment, self._size = self._segment, None, 0
         for start in self._find_expired_segments(_COMPRESSED, self._max_bytes):
+            if start == newest_start:  # No reader has seen its last lines yet.
+                continue
             lines = SegmentReader(self._directory, start - 1).read_lines()
             if data := b"".join(line + b"\n" for line in lines if not is_per_step(line)):
                 _write_compressed(_get_path(self._directory, start, _RARE), data)
