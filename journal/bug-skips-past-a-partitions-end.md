@@ -10,7 +10,11 @@ subtracts from absences the steps without a batch, and those after the worker's 
 **Failed attempt.** Trusting every `batch_missing` hid 53 of 59 skipped batches when the substitute's host lacked the data. They now count only after
 the partition's last trained step, and if a substitute has trained a batch of it.
 
-**What remains.** A worker that is lost before its end leaves that end known only from the substitutes' turns, so the count can be high by about one rotation;
-without substitutes, by the rest of the absence. Batches were skipped in that case anyway.
+**An end within the absence.** Only the substitutes' turns showed it: `FAULT_SEEDS=3052` reported 3 skipped batches for 2, and a model tester of the checks saw 93 for 1.
+Now a substitute or a returning worker that gets StopIteration searches backward for the last batch, and logs `partition_ended`. That costs a logarithmic number of `load_batch` calls, once per partition and process.
+A host that finds no batch at all logs no end.
+
+**What remains.** If the job ends before a substitute or the worker itself has loaded a step past the end, the rest of the absence counts as skipped. Batches were skipped in that case anyway.
+A worker that returns with no step left does not enter its loop; a search there was not tried. tests/known_issues/test_batch_counts.py.
 
 **Test.** tests/analysis/test_ended_partitions.py.

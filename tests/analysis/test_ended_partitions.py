@@ -2,7 +2,8 @@
 
 import pytest
 
-from ltps.analysis.data_coverage import PartitionCounts
+from ltps.analysis.data_coverage import DataAccount, PartitionCounts
+from ltps.logs.exchange_events import WorkerDropped
 from tests.support.scripts import write_job
 
 SCRIPT = """
@@ -36,12 +37,9 @@ def test_reported_counts_equal_those_of_the_model(jobs, kill_step):
     counts = job.load_model()["weight"].ravel()
     assert set(counts) <= {0, 1}
     report = job.get_report()
-    # Without its worker, only a substitute's turns show where a partition ends.
-    max_excess_counts = 0, 3 * (kill_step < 20)
     rows, parts = report["partition_batches"], (counts[:120], counts[120:])
-    for row, part, max_excess_count in zip(rows, parts, max_excess_counts, strict=True):
-        assert row["trained_count"] == part.sum()
-        assert 0 <= row["skipped_count"] - (part == 0).sum() <= max_excess_count
+    for row, part in zip(rows, parts, strict=True):
+        assert (row["trained_count"], row["skipped_count"]) == (part.sum(), (part == 0).sum())
     if kill_step > 20:
         assert (report["skipped_batch_count"], report["verdict"]["level"]) == (0, "good")
 
@@ -56,3 +54,19 @@ def test_missing_batches_count_as_an_end_only_after_the_last_trained_one(
     if last_trained_step > 20:
         counts.substituted_steps.add(1, 21)
     assert counts.count_steps_without_batch([(1, 20, 60)], {}, 2) == expected
+
+
+def test_worker_that_is_lost_before_its_end_skips_no_batch_after_it(jobs):
+    script = "import os, time\n" + SCRIPT.replace("KILL_STEP", "15")
+    settings = {"job.step_count": None, "data.scope": "worker", "sync.loss_limit": 0.6}
+    job = jobs.run_job(write_job(jobs, script, settings))
+    skipped_count = (job.load_model()["weight"].ravel()[120:] == 0).sum()
+    assert job.get_report()["partition_batches"][1]["skipped_count"] == skipped_count
+
+
+@pytest.mark.parametrize(("stop_step", "expected"), [(249, 9), (250, 10)])
+def test_step_that_was_open_at_an_eviction_is_skipped_if_it_closed(stop_step, expected):
+    """A leader that takes over in the last step logs the absence only after that step."""
+    account = DataAccount()
+    account.get_partition(3).add_dropped_worker(WorkerDropped(1, -1, 3, "ab", 240, 249))
+    assert account.count_batches({1: stop_step}, {}, {})[0].skipped_count == expected

@@ -58,6 +58,10 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     end_steps: dict[int, int] = {}
     """By generation: the first step for which its worker had no data."""
     last_trained_step: int = -1
+    batch_count: int = 0
+    """The highest end that `load_batch` has shown to any worker; 0 if none."""
+    eviction_steps: set[tuple[int, int]] = set()
+    """The generation and the step that a hop had open, and lacked, when it dropped the worker."""
 
     def add_end(self, generation: int, step: int) -> None:
         self.end_steps[generation] = min(step, self.end_steps.get(generation, step))
@@ -78,6 +82,8 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         for generation, first, stop in ranges:
             stop = max(first, min(stop, restored_steps.get(generation, stop)))
             end = max(first, min(stop, self.end_steps.get(generation, stop)))
+            if self.batch_count > max(self.last_trained_step, 0):
+                end = max(first, min(end, self.batch_count))
             count += stop - end + bisect.bisect_left(steps, end) - bisect.bisect_left(steps, first)
         return count
 
@@ -91,6 +97,8 @@ class PartitionCounts(msgspec.Struct, array_like=True):
 
     def add_dropped_worker(self, event: WorkerDropped) -> None:
         self.add_absence(event.generation, event.first_step, event.stop_step)
+        if event.first_step <= event.stop_step:
+            self.eviction_steps.add((event.generation, event.stop_step))
         self.partial_steps.setdefault(event.peer_id, set()).update(event.earlier_steps)
         step = event.generation, event.first_step
         self.incomplete_steps[event.peer_id] = min(
@@ -213,6 +221,8 @@ class DataAccount(msgspec.Struct):
         for generation, stop_step in stop_steps.items():
             account._count_absence(generation, stop_step)
         for own in account.partitions.values():
+            for generation, step in own.eviction_steps:  # A new leader may log only later steps.
+                own.add_absence(generation, step, min(step + 1, stop_steps.get(generation, 0)))
             for key in own.discard_incomplete_steps(stop_steps):
                 if key in own.read_partitions and key[1] < restored_steps.get(key[0], math.inf):
                     own.undo_substitution(account.partitions[own.read_partitions[key]])

@@ -50,6 +50,7 @@ from ltps.logs.training_events import (
     IdleStep,
     MetricsLogged,
     OverlapMeasured,
+    PartitionEnded,
     ReadersChanged,
     ScriptFailed,
     StepCountEstimated,
@@ -254,6 +255,9 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self.skipped_batch_count += 1
             case BatchMissing():
                 self.data.get_partition(event.partition).missing_steps.add(event.step)
+            case PartitionEnded():
+                partition = self.data.get_partition(event.partition)
+                partition.batch_count = max(partition.batch_count, event.step)
             case DataEnded():
                 self._get_partition(process).add_end(event.generation, event.step)
             case BatchesSkipped():

@@ -73,6 +73,13 @@ class DataEnded(Event, tag="data_ended"):
     """The time since its last push, less its waits, during which the shards expected `step`."""
 
 
+class PartitionEnded(Event, tag="partition_ended"):
+    """`load_batch` has a batch of `partition` for `step - 1`, and none for `step`."""
+
+    partition: int
+    step: int
+
+
 class BatchMissing(Event, tag="batch_missing"):
     """`load_batch` raised StopIteration. A substitute then trains its own batch of `step`."""
 

@@ -1,5 +1,6 @@
 """Batch sources, and the prefetching of the table rows that their next batches use."""
 
+import bisect
 import enum
 import os
 import zlib
@@ -10,7 +11,7 @@ from typing import Any, Protocol
 from torch import Tensor
 
 from ltps.config.schema import JobConfig
-from ltps.logs.training_events import BatchMissing
+from ltps.logs.training_events import BatchMissing, PartitionEnded
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.batch_copy import UncopyableBatchError, copy_batch
@@ -85,6 +86,9 @@ class FunctionSource:
         self._uncopied_key: tuple[int, int] | None = None
         """Of a batch that the next call may overwrite. After one, no batch is loaded ahead."""
         self._signals = StopSignalMonitor()
+        self.has_skipped_batches = False
+        """Whether this worker was absent in some steps, in which its partition may have ended."""
+        self._ended_partitions: set[int] = set()
 
     def has_batch(self, step: int) -> bool:
         return self._get_batch(step) is not None
@@ -146,6 +150,8 @@ class FunctionSource:
                     raise RuntimeError("load_batch ended the data after a stop signal") from None
                 self._batches[partition, step] = None
                 self._client.events.emit(BatchMissing(partition, step))
+                if partition != self._worker_index or self.has_skipped_batches:
+                    self._log_partition_end(partition, step)
             else:
                 try:
                     value = copy_batch(value)
@@ -153,6 +159,26 @@ class FunctionSource:
                     self._uncopied_key = partition, step
                 self._batches[partition, step] = Batch(value, partition)
         return self._batches[partition, step]
+
+    def _log_partition_end(self, partition: int, missing_step: int) -> None:
+        """Search below `missing_step`, since the report counts only existing batches as skipped."""
+        if partition in self._ended_partitions:
+            return
+        self._ended_partitions.add(partition)
+
+        def is_past_end(step: int) -> bool:
+            try:
+                self._call_function(partition, step)
+            except Exception as error:  # A skipped batch that cannot be loaded fails no worker.
+                return isinstance(error, StopIteration)
+            return False
+
+        stop, distance = missing_step, 1
+        while stop >= distance and is_past_end(stop - distance):
+            stop, distance = stop - distance, 2 * distance
+        step = bisect.bisect_left(range(stop), True, max(stop - distance + 1, 0), key=is_past_end)
+        if step > 0 and not self._signals.is_end_suspect():  # At 0, this host may lack the data.
+            self._client.events.emit(PartitionEnded(partition, step))
 
     def _call_function(self, partition: int, step: int) -> Any:
         if self._uncopied_key:

@@ -227,6 +227,8 @@ class LoopState:
         first_absent_step = max(start.first_absent_step, self.next_step)
         if start.is_rejoining and start.step > first_absent_step:
             count = start.step - first_absent_step
+            if isinstance(self.source, FunctionSource):
+                self.source.has_skipped_batches = True
             self._client.events.emit(
                 BatchesSkipped(first_absent_step, count, start.generation, self._worker_index)
             )
