@@ -1,15 +1,16 @@
 """A checkpoint between `trainer.step()` and the end of its iteration, as during a validation."""
 
+import copy
 import itertools
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
 import ltps
-from ltps.config.loading import ConfigError
 from ltps.torch import loop_state
 from tests.training.scripted_client import ScriptedClient
 
@@ -178,8 +179,14 @@ def test_repeated_iteration_has_its_earlier_results():
     assert train_with_results(faults, read_logits) == train_with_results({}, read_logits)
 
 
-def test_use_of_a_result_that_did_not_fit_is_refused(monkeypatch):
+@pytest.mark.parametrize(
+    "read_logits", [lambda logits: logits[7].item(), copy.deepcopy, lambda logits: logits]
+)
+def test_use_of_a_result_that_did_not_fit_is_reported(monkeypatch, read_logits):
     monkeypatch.setattr(loop_state, "_MAX_RESULT_BYTES", 10_000)
+    monkeypatch.setattr(loop_state, "ModelNotice", notice := mock.Mock())
     assert train_with_results({2: "preemption"}, len) == train_with_results({}, len)
-    with pytest.raises(ConfigError, match=r"reads train_batch\.logits after trainer\.step"):
-        train_with_results({2: "preemption"}, lambda logits: logits[7].item())
+    notice.assert_not_called()
+    assert len(train_with_results({2: "preemption"}, read_logits)) == 5
+    notice.assert_called_once_with(mock.ANY, is_warning=True, may_harm_model=True)
+    assert "read train_batch.logits after trainer.step" in notice.call_args.args[0]

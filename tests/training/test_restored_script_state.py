@@ -28,6 +28,27 @@ def test_resume_keeps_a_loss_that_follows_the_step_into_the_state(jobs):
     assert_resume_equals_pytorch(jobs, LOSS_IN_STATE, [STOP_SIGNAL])
 
 
+OVERSIZED_RESULT = """
+model, state = UseCounts(1), {{"total": 1.0}}
+with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
+    for target in trainer.iterate_batches(range(1, 6)):
+        logits = model.counts.detach().repeat(10_000_000)
+        trainer.minimize_loss((model.counts - target).square().sum() / state["total"])
+        if trainer.step_index == 2:
+            wait_for_stop_signal()
+        {statement}
+"""
+
+
+def test_resume_continues_and_names_an_oversized_result_that_the_script_reads(jobs):
+    script = OVERSIZED_RESULT.format(statement='print(logits[0]); state["total"] += 1')
+    job_file = write_job(jobs, script, SINGLE_WORKER)
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    job = jobs.run_job(job_file)
+    assert_equals_pytorch(jobs, job, script)
+    assert any("logits after" in problem for problem in job.get_report()["verdict"]["problems"])
+
+
 LOOP_VARIABLES = """
 import collections
 

@@ -5,6 +5,7 @@ the earlier results, so a checkpoint holds the numbers and new arrays in the scr
 """
 
 import contextlib
+import functools
 import time
 import weakref
 import zlib
@@ -18,7 +19,6 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
-from ltps.config.loading import ConfigError
 from ltps.torch.remote_table import METADATA_FUNCTIONS
 from ltps.torch.script_frames import set_variable
 from ltps.torch.script_objects import get_record_attributes
@@ -53,7 +53,9 @@ class ClockReadings:
 
 
 class _LostResult(Tensor):
-    path: str
+    """Reports the first use of its values, and is a plain tensor from then on."""
+
+    report_use: Callable[[], None]
 
     @classmethod
     def __torch_function__(
@@ -63,10 +65,9 @@ class _LostResult(Tensor):
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs or {})
         result = next(item for item in tree_leaves((args, kwargs)) if isinstance(item, cls))
-        raise ConfigError(
-            f"cannot continue the interrupted iteration: the script reads {result.path} after "
-            "trainer.step(), and the checkpoint had no room for it. Read it before that call"
-        )
+        vars(result).pop("report_use")()
+        result.__class__ = Tensor  # type: ignore[assignment]
+        return function(*args, **kwargs or {})
 
 
 class IterationResults:
@@ -112,10 +113,12 @@ class IterationResults:
         self.copy_results()
         self._clocks = ClockReadings()
 
-    def restore_results(self, results: SavedResults, refuses_lost: bool) -> None:
+    def restore_results(
+        self, results: SavedResults, report_lost: Callable[[str], None] | None
+    ) -> None:
         """Replace what the repetition has computed.
 
-        With `refuses_lost`, any use of a tensor that differs and was not saved raises ConfigError.
+        `report_lost` gets the path of a tensor that differs and was not saved, at its first use.
         """
 
         def restore_value(path: str, value: Any, is_attribute: bool) -> Any:
@@ -129,9 +132,9 @@ class IterationResults:
             if not isinstance(saved := results[path], bytes):
                 is_equal = _compute_checksum(saved) == _compute_checksum(value)
                 return value if is_equal else saved
-            if refuses_lost and isinstance(value, Tensor) and saved != _compute_checksum(value):
+            if report_lost and isinstance(value, Tensor) and saved != _compute_checksum(value):
                 lost = value.detach().as_subclass(_LostResult)
-                lost.path = path
+                lost.report_use = functools.partial(report_lost, path)
                 return lost
             return value
 

@@ -198,7 +198,16 @@ class LoopState:
         self.end_skipping()
         if self._select_results:
             has_state = self._local_state.copy_user_values()()[0] != _EMPTY_STATE
-            self._results.restore_results(self._select_results(0), refuses_lost=has_state)
+            report_lost = self._report_lost_result if has_state else None
+            self._results.restore_results(self._select_results(0), report_lost)
+
+    def _report_lost_result(self, path: str) -> None:
+        message = (
+            f"after the restore of step {self.next_step}, the script read {path} after "
+            "trainer.step(). It exceeded the checkpoint's size limit, so it was recomputed with "
+            "the newer weights. If it reaches `state`, reduce it before that call"
+        )
+        self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
 
     def advance_snapshot(self, encode: Callable[[], WorkerState]) -> Callable[[], WorkerState]:
         """Return the snapshot `encode` as the state before `next_step`."""
