@@ -1,0 +1,70 @@
+"""A restore of a valid script must neither be refused nor reload more than it needs."""
+
+import pytest
+
+from ltps.worker.client import JobEndedError
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.training.test_epoch_decisions import train_script
+
+EARLY_STOPPED_PHASE = """
+state = {"best": 9}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for epoch in range(9):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch("first", batch)
+        if not trainer.is_skipping:
+            if (error := abs(epoch - 0.25)) > state["best"]:
+                break
+            state["best"] = error
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch("second", epoch, batch)
+"""
+ONE_TIME_BRANCH = """
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(5):
+        if not hasattr(client, "has_profile"):
+            for batch in trainer.iterate_batches(range(3)):
+                train_batch(epoch, batch)
+            client.has_profile = True
+            continue
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(epoch, batch)
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        create_case(
+            "early_stopping", "the skipped validation has the `break`", EARLY_STOPPED_PHASE
+        ),
+        create_case("branch", "a replaced loop looks like an omitted one", ONE_TIME_BRANCH),
+    ],
+)
+def test_resume_passes_other_loops_than_the_first_run(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    try:
+        actual = train_script(tmp_path, script, {10: "preemption"})
+    except JobEndedError as error:
+        actual = error.outcome.reason
+    assert actual == expected
+
+
+RANDOM_PROCESSES = """
+def collate_samples(ids):
+    with open(__file__ + ".loads", "a") as file:
+        print(*ids, file=file)
+    return ids, torch.rand(1)
+
+loader = StatefulDataLoader(range(14), collate_fn=collate_samples, num_workers=1)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(loader):
+        train_batch(batch)
+"""
+
+
+@mark_known_issue("the state_dict omits the generators of the loader's processes")
+def test_rollback_of_a_stateful_loader_does_not_reload_the_epoch(tmp_path):
+    train_script(tmp_path, RANDOM_PROCESSES, {10: "checkpoint", 12: "rollback"})
+    assert (tmp_path / "train.py.loads").read_text().split().count("5") == 1
