@@ -33,4 +33,16 @@ The finder's script for hidden variables also changes what a LambdaLR reads, so 
 **Regressions**, found by a reviewing model. A restored flag or cache key kept its branch from registering a hook or refilling a buffer, which gave wrong weights silently.
 A differing integer, flag or string that is no counter now prevents the restore of its group. A tensor whose `grad` the script may read is not replaced,
 and a stateful source whose consumed data is gone is compared in its last batch only.
-Still open, as refusals: a script with `state` that only logs an oversized result, and an unchanged script whose skipped epoch takes a branch with another loop.
+The tests are in `test_restored_caches.py` and `test_epoch_decisions.py`.
+
+A script with `state` that only logged an oversized result was refused on every resume. That refusal is undone: the first read of the tensor gives a warning
+(`test_restored_script_state.py`). The cost is that a script which does put it into `state` continues with one value from weights that are one step newer (`test_inexact_resumes.py`).
+
+**Regressions that stay**, because the earlier bugs trained other steps silently (`tests/known_issues/test_refused_restores.py`).
+
+- A skipped epoch that takes a branch with another loop is refused. A replaced loop and an omitted one give the same source lines, X Y Y before and Y Y Y now,
+  but the second shifts every later epoch. Comparing only the position's own loop was rejected: after a missed `break`, that can be the right line in the wrong epoch.
+- A phase whose `break` follows a skipped validation is refused. The earlier result was the wrong phase.
+- A rollback of a `StatefulDataLoader` with random loader processes reloads the epoch: 631 loads instead of 363 in a job of 320 samples. Otherwise its augmentations would differ.
+
+An edited script also starts an epoch's returned total again, without a warning (`test_inexact_resumes.py`).
