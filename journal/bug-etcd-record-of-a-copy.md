@@ -18,3 +18,5 @@ it differs between the clients of a shared file system, and is equal on clones o
 after a crash, which may itself have cost the directory, exits with 6 until it gets another path or `--restart`.
 
 **Tests.** tests/launcher/test_etcd_records.py, the first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.
+
+**Open.** The night that is deleted after a crash has an expected failure in tests/known_issues/test_lost_hosts.py.

@@ -13,6 +13,9 @@ also after the job has started without some. Each such worker also keeps its ind
 A review found two gaps. If both records were lost, the new worker took an unused index; until the job starts, the worker that had that index now evicts it.
 And a spare of another site completed the count; a worker no longer takes the index of another configured site.
 
-**Cost.** A replacement's script waits in `get_worker_index()` until the other hosts have started. Two replaced hosts still get their indexes by arrival.
+**Cost.** A replacement's script waits in `get_worker_index()` until the other hosts have started.
+
+**What remains.** Two replaced hosts get their indexes by arrival: neither has a record, and nothing else tells which partition each can read. No fix was tried; per-host `job.arguments` bind a partition.
+tests/known_issues/test_lost_hosts.py shows it.
 
 **Test.** tests/launcher/test_worker_indexes.py.

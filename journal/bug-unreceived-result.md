@@ -23,3 +23,5 @@ and the same command completes it.
 
 **Tests.** The last two of tests/launcher/test_final_script_code.py, `test_outcome_of_an_earlier_night_does_not_end_the_next` in test_nights.py,
 `test_stop_signal_ends_a_final_download_that_waits_for_a_coordinator` in test_node.py and `test_slow_rerun_after_the_stop_time_runs_the_final_script_code` in test_reruns.py.
+
+**Open.** The host that is lost within its final code has an expected failure in tests/known_issues/test_lost_hosts.py.
