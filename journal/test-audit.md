@@ -54,3 +54,42 @@ and the loosened checks that [the earlier review](bug-unbounded-excuses.md) had 
 | An injected discard (c616440) | Kept: the test is about the page's text |
 | The oracle's loss limit, 0.4 to 0.6 (6337561) | Kept: with 0.4, a step cannot omit one of a site's two workers, so nothing is discarded |
 | The byte bound, 0.6 to 1.1 (6337561, 5361a49) | Kept: deltas went from 4 to 8 bits, and the error bound is as before |
+
+## The fixes after 286d466
+
+The same review, of `git diff 286d466 6ef6fc1 -- tests benchmarks docs README.md CHANGELOG.md`. No benchmark changed.
+
+| Test | Verdict |
+|---|---|
+| test_overlapping_failures, two `during_a_wait` tests | Right for their kill time, which leaves a partial batch. But no case had a wait without a rollback any more. The original assertions are back, with a kill 10 ms later |
+| test_interrupted_stages | Stricter: the whole batch, the rollback's reason, and a relay case |
+| `undetected_relay_loss` disables the partial-batch check | Kept: the fixture disables the rollback in order to test the fences |
+| test_outcome_of_an_earlier_night... | As strict: its assertions on the second night are unchanged. The first night now succeeds, so the paused host's exit code 0 is right |
+| test_newer_checkpoint_that_appears_after_the_wait_is_restored | Same assertions after a simulated reboot. With witnesses the launch exits with 6 instead, which a new test asserts |
+| test_wait_that_spans_several_steps... | As strict: one wait is logged at steps 7 to 10, so three records continue it |
+| test_restored_script_state | Stricter for three variables and the initial weights, where a warning no longer passes. Two variables of a LambdaLR now expect a refusal, even without a restore. The original expectation is an xfail, test_schedule_variables.py |
+| test_complete_state_reloads_only_the_last_batch | Weaker, and kept: a resume must reload the epoch to find a changed batch |
+| The refusal of a torchdata.nodes pipeline | The original pipeline now resumes exactly. The replacement had also dropped the script's epoch loop; both forms run now |
+| test_script_variables | Stricter for plain variables. It had lost the integer case, which is named but not restored, and the module's resume at step 6. Both are back |
+| test_script_objects, test_verified_restores | Stricter: exact steps or a refusal instead of a warning |
+| `swapped_weights` in test_complete_data | Kept under another metric name: as `checkpoint.best_metric` it described weights that are not exported, and is refused |
+| Tests that left known_issues | Same assertions. The changed labels no longer permit a warning; the 0.3.0 logs gained a negative case. The leaderless xfail now loses a host, and its original passes |
+
+**Wall-clock limits.** Three tests had to start a job within `cluster.stall_timeout_s` = 10 s: the host without a result, and two of
+test_etcd_records. They have 30 s, with the same assertions; I saw none of them fail. test_false_violations, test_ended_partitions and
+test_leaderless_exits passed once each at a load of 45-90 on 20 cores.
+
+| Promise that got weaker | Where |
+|---|---|
+| A returned total is reset without a warning if the script was edited. Reproduced: a rate of 0.01 instead of 1 (test_edited_scripts.py) | training.md |
+| Variables are not restored beside a differing flag, or from the end of a finished job; they get a warning | training.md |
+| A changed constant string or directory in a batch is ignored; it used to get a warning | data.md |
+| The batches of a lost stateless worker since the last checkpoint are not compared, nor the earlier ones of a source whose state was edited. No xfail | data.md |
+| A resume reloads all trained batches of `load_batch`, and a stateful source's epoch | data.md |
+| A lost stateless worker can cause a rollback, and the simulator permits that. Promise 7 is stronger in exchange | recovery.md, simulation.md |
+| A wait across a failover in logs of 0.3.0 is not checkable. A worker that was evicted despite its heartbeats explains a miss | verification.md |
+| With etcd, a crashed run needs `--restart` after its deletion. No xfail | operations.md |
+| Newly refused: `torch.jit.script` of a converted table, a best metric of other weights, a LambdaLR method's changed variable, a curriculum in a global variable | CHANGELOG.md |
+
+guarantees.md only lost exceptions. training.md says that every `max_norm` lookup renormalizes its rows, although a restore may lose
+one validation's; nobody has run that case.

@@ -152,25 +152,43 @@ def assert_wait_skips_no_batch(result, generation_count):
     assert steps == list(range(60))
 
 
+KILL_DELAYS_S = {True: 0.1, False: 0.11}
+"""By `is_partial`: the worker is killed during a push, or between two pushes."""
+
+
+@pytest.mark.parametrize("is_partial", KILL_DELAYS_S)
 @pytest.mark.parametrize("scope", ["worker", "site"])
 @pytest.mark.parametrize(
     "fault",
     [Fault("kill", "coordinator", 0.05, 0.7), Fault("kill", "server:1", 0.05, 0.7)],
     ids=["leaders", "aggregators"],
 )
-def test_other_failures_during_a_wait_skip_no_batch(scope, fault):
-    faults = [Fault("kill", "worker:2", 3, delay_s=0.1), fault, fault, fault]
+def test_other_failures_during_a_wait_skip_no_batch(scope, fault, is_partial):
+    faults = [Fault("kill", "worker:2", 3, KILL_DELAYS_S[is_partial]), fault, fault, fault]
     settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
     result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
-    assert_wait_skips_no_batch(result, 2 if fault.target == "coordinator" else 5)
+    if is_partial:
+        assert_wait_skips_no_batch(result, 2 if fault.target == "coordinator" else 5)
+    elif fault.target == "coordinator":
+        assert len(result.get_records("generation_started")) == 1
+        assert count_batches(result, 2) == 59
+    else:
+        assert len(result.get_records("generation_started")) == 4
+        pushes = [item for item in result.get_records("worker_step") if item["generation"] == 4]
+        assert [item["step"] for item in pushes if item["partition"] == 2] == list(range(60))
 
 
-def test_drain_during_a_wait_skips_no_batch():
-    faults = [Fault("kill", "worker:2", 2, delay_s=0.1), Fault("drain", "server:0", delay_s=0.2)]
+@pytest.mark.parametrize("is_partial", KILL_DELAYS_S)
+def test_drain_during_a_wait_skips_no_batch(is_partial):
+    kill = Fault("kill", "worker:2", 2, KILL_DELAYS_S[is_partial])
+    faults = [kill, Fault("drain", "server:0", delay_s=0.2)]
     settings = {"cluster.sites": ["a", "b"], "cluster.shard_count": 2}
     result = run_to_end(create_simulation(faults, settings))
     assert result.get_records("shard_activated")
-    assert_wait_skips_no_batch(result, 2)
+    if is_partial:
+        assert_wait_skips_no_batch(result, 2)
+    else:
+        assert count_batches(result, 2) == 59
 
 
 @pytest.mark.parametrize("scope", ["site", "global"])

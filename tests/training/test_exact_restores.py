@@ -273,9 +273,16 @@ def test_resume_equals_pytorch(jobs, script, interruptions):
     assert_resume_equals_pytorch(jobs, script, interruptions)
 
 
-def test_order_that_neither_a_state_dict_nor_a_replay_restores_is_refused(jobs):
-    script = HIDDEN_GENERATOR + TWO_EPOCHS.replace("(2)", "(1)").replace("(loader)", "(loader, 7)")
-    job_file = write_job(jobs, script, SINGLE_WORKER)
+@pytest.mark.parametrize(
+    "loops",
+    [
+        TWO_EPOCHS.replace("(2)", "(7)"),
+        TWO_EPOCHS.replace("(2)", "(1)").replace("(loader)", "(loader, 7)"),
+    ],
+    ids=["epoch_loop", "epoch_count"],
+)
+def test_order_that_neither_a_state_dict_nor_a_replay_restores_is_refused(jobs, loops):
+    job_file = write_job(jobs, HIDDEN_GENERATOR + loops, SINGLE_WORKER)
     run_until_interruption(jobs, job_file, 128)
     job = jobs.start_job(job_file, "--resume")
     job.wait_for_exit(ExitCode.INVALID_INPUT)

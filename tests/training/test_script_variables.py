@@ -129,20 +129,37 @@ def test_plain_variable_is_restored(tmp_path, body, faults):
 
 
 @pytest.mark.parametrize(
-    ("name", "body", "faults", "is_edited"),
-    [
-        *((*case, {8: "step_count"}, True) for case in LOST_VARIABLES),
-        *((*LOST_VARIABLES[-1], faults, False) for faults in FAULTS if 8 in faults),
-        ("options.beta", HIDDEN_CHANGES[0], {8: "step_count"}, True),
-    ],
+    ("name", "body"), [*LOST_VARIABLES, ("options.beta", HIDDEN_CHANGES[0])]
 )
-def test_variable_that_is_not_restored_is_named(tmp_path, name, body, faults, is_edited):
+def test_variable_that_is_not_restored_is_named(tmp_path, name, body):
     (path := tmp_path / "train.py").write_text(create_script(body))
     expected_steps, warnings = train_script(path, {})
     assert warnings == []
-    steps, [warning] = train_script(path, faults, is_edited)
+    steps, [warning] = train_script(path, {8: "step_count"}, is_edited=True)
     assert steps != expected_steps
     assert f"the script's {name} was " in warning
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+@pytest.mark.parametrize(
+    ("name", "body"),
+    [
+        ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index\n{STEP}"),
+        LOST_VARIABLES[-1],
+    ],
+    ids=["integer", "module"],
+)
+def test_integer_or_module_is_named_unless_the_repeated_iteration_sets_it(
+    tmp_path, name, body, faults
+):
+    (path := tmp_path / "train.py").write_text(create_script(body))
+    expected_steps, (steps, warnings) = train_script(path, {})[0], train_script(path, faults)
+    if faults == {6: "step_count"}:  # The skipped batch is at step 5.
+        assert (steps, warnings) == (expected_steps, [])
+    else:
+        [warning] = warnings
+        assert steps != expected_steps
+        assert f"the script's {name} was " in warning
 
 
 def test_variable_of_a_function_is_restored(tmp_path):
