@@ -73,6 +73,7 @@ The same review, of `git diff 286d466 6ef6fc1 -- tests benchmarks docs README.md
 | test_script_variables | Stricter for plain variables. It had lost the integer case, which is named but not restored, and the module's resume at step 6. Both are back |
 | test_script_objects, test_verified_restores | Stricter: exact steps or a refusal instead of a warning |
 | `swapped_weights` in test_complete_data | Kept under another metric name: as `checkpoint.best_metric` it described weights that are not exported, and is refused |
+| test_ended_partitions, test_batch_counts | Stricter: exact counts. The xfail's original passes, and its replacement covers what is left |
 | Tests that left known_issues | Same assertions. The changed labels no longer permit a warning; the 0.3.0 logs gained a negative case. The leaderless xfail now loses a host, and its original passes |
 
 **Wall-clock limits.** Three tests had to start a job within `cluster.stall_timeout_s` = 10 s: the host without a result, and two of
