@@ -78,7 +78,7 @@ The same review, of `git diff 286d466 6ef6fc1 -- tests benchmarks docs README.md
 
 **Wall-clock limits.** Three tests had to start a job within `cluster.stall_timeout_s` = 10 s: the host without a result, and two of
 test_etcd_records. They have 30 s, with the same assertions; I saw none of them fail. test_false_violations, test_ended_partitions and
-test_leaderless_exits passed once each at a load of 45-90 on 20 cores.
+test_leaderless_exits passed at a load of 45-110 on 20 cores, the second four times and the others once.
 
 | Promise that got weaker | Where |
 |---|---|

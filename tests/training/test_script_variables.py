@@ -128,9 +128,7 @@ def test_plain_variable_is_restored(tmp_path, body, faults):
     assert train_script(path, faults) == (train_script(path, {})[0], [])
 
 
-@pytest.mark.parametrize(
-    ("name", "body"), [*LOST_VARIABLES, ("options.beta", HIDDEN_CHANGES[0])]
-)
+@pytest.mark.parametrize(("name", "body"), [*LOST_VARIABLES, ("options.beta", HIDDEN_CHANGES[0])])
 def test_variable_that_is_not_restored_is_named(tmp_path, name, body):
     (path := tmp_path / "train.py").write_text(create_script(body))
     expected_steps, warnings = train_script(path, {})
