@@ -57,7 +57,7 @@ and the loosened checks that [the earlier review](bug-unbounded-excuses.md) had 
 
 ## The fixes after 286d466
 
-The same review, of `git diff 286d466 6ef6fc1 -- tests benchmarks docs README.md CHANGELOG.md`. No benchmark changed.
+The same review, of `git diff 286d466 25841bf -- tests benchmarks docs README.md CHANGELOG.md`. No benchmark changed.
 
 | Test | Verdict |
 |---|---|
@@ -74,6 +74,7 @@ The same review, of `git diff 286d466 6ef6fc1 -- tests benchmarks docs README.md
 | test_script_objects, test_verified_restores | Stricter: exact steps or a refusal instead of a warning |
 | `swapped_weights` in test_complete_data | Kept under another metric name: as `checkpoint.best_metric` it described weights that are not exported, and is refused |
 | test_ended_partitions, test_batch_counts | Stricter: exact counts. The xfail's original passes, and its replacement covers what is left |
+| test_use_of_a_result_that_did_not_fit... | Weaker: a refusal, itself newer than 286d466, became a warning, because it also stopped scripts that only log the result. The wrong value has an xfail and a README line |
 | Tests that left known_issues | Same assertions. The changed labels no longer permit a warning; the 0.3.0 logs gained a negative case. The leaderless xfail now loses a host, and its original passes |
 
 **Wall-clock limits.** Three tests had to start a job within `cluster.stall_timeout_s` = 10 s: the host without a result, and two of
@@ -82,14 +83,15 @@ test_leaderless_exits passed at a load of 45-110 on 20 cores, the second four ti
 
 | Promise that got weaker | Where |
 |---|---|
-| A returned total is reset without a warning if the script was edited. Reproduced: a rate of 0.01 instead of 1 (test_edited_scripts.py) | training.md |
+| A returned total is reset without a warning if the script was edited. Reproduced: a rate of 0.01 instead of 1 (xfail in test_inexact_resumes.py) | training.md |
+| An oversized result is recomputed with newer weights, with a warning only if the script has `state` | training.md |
 | Variables are not restored beside a differing flag, or from the end of a finished job; they get a warning | training.md |
 | A changed constant string or directory in a batch is ignored; it used to get a warning | data.md |
-| The batches of a lost stateless worker since the last checkpoint are not compared, nor the earlier ones of a source whose state was edited. No xfail | data.md |
+| The batches of a lost stateless worker since the last checkpoint are not compared, nor the earlier ones of a source whose state was edited or whose replay raises. No xfail | data.md |
 | A resume reloads all trained batches of `load_batch`, and a stateful source's epoch | data.md |
 | A lost stateless worker can cause a rollback, and the simulator permits that. Promise 7 is stronger in exchange | recovery.md, simulation.md |
 | A wait across a failover in logs of 0.3.0 is not checkable. A worker that was evicted despite its heartbeats explains a miss | verification.md |
-| With etcd, a crashed run needs `--restart` after its deletion. No xfail | operations.md |
+| With etcd, a crashed run needs `--restart` after its deletion (xfail in test_lost_hosts.py) | operations.md |
 | Newly refused: `torch.jit.script` of a converted table, a best metric of other weights, a LambdaLR method's changed variable, a curriculum in a global variable | CHANGELOG.md |
 
 guarantees.md only lost exceptions. training.md says that every `max_norm` lookup renormalizes its rows, although a restore may lose
