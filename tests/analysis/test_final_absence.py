@@ -1,6 +1,6 @@
 """A worker that restarts too late to compute another step, on the simulated clock."""
 
-from ltps.analysis.status import count_batches
+from ltps.analysis.status import count_batches, count_logged_skips
 from ltps.coordinator.readers import ReaderTracker
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from tests.analysis.synthetic_job import summarize_records
@@ -20,3 +20,10 @@ def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step(
     assert (skipped["first_step"], skipped["step_count"]) == (len(steps), STEP_COUNT - len(steps))
     counts = count_batches(summarize_records(result.records))[1]
     assert counts.skipped_count >= STEP_COUNT - len(steps)
+
+    # A successor that dies before its first push logs the same `first_step` as the next one.
+    earlier = skipped | {"incarnation": "earlier", "step_count": skipped["step_count"] - 1}
+    for records in [earlier, *result.records], [*result.records, earlier]:
+        summary = summarize_records(records)
+        assert count_batches(summary)[1] == counts
+        assert count_logged_skips(summary) == skipped["step_count"]

@@ -9,7 +9,7 @@ import msgspec
 from ltps.analysis.series import StepSet, divide_or_zero
 from ltps.analysis.text import format_names
 from ltps.logs.exchange_events import WorkerDropped
-from ltps.logs.training_events import ReadersChanged
+from ltps.logs.training_events import BatchesSkipped, ReadersChanged
 
 MAX_HEALTHY_SKIPPED_FRACTION = 0.05
 """Of all batches, and of a site's or a partition's beyond those of the most complete one."""
@@ -62,6 +62,20 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     """The highest end that `load_batch` has shown to any worker; 0 if none."""
     eviction_steps: set[tuple[int, int]] = set()
     """The generation and the step that a hop had open, and lacked, when it dropped the worker."""
+
+    def add_restart(self, event: BatchesSkipped) -> int:
+        """Return the number of new steps. A successor that pushed none repeats a `first_step`."""
+        step_count = event.step_count
+        if (generation := event.generation) is not None:
+            start, stop = event.first_step, event.first_step + step_count
+            self.add_absence(generation, start, stop)
+            for key, first, last in sorted(self.restart_ranges):
+                if key == generation and first <= start < last:
+                    start = min(last, stop)
+            self.restart_ranges.append((generation, start, stop))
+            step_count = stop - start
+        self.restart_count += step_count
+        return step_count
 
     def add_end(self, generation: int, step: int) -> None:
         self.end_steps[generation] = min(step, self.end_steps.get(generation, step))

@@ -261,13 +261,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case DataEnded():
                 self._get_partition(process).add_end(event.generation, event.step)
             case BatchesSkipped():
-                partition = self._get_partition(process)
-                partition.restart_count += event.step_count
-                if event.generation is not None:
-                    stop_step = event.first_step + event.step_count
-                    partition.add_absence(event.generation, event.first_step, stop_step)
-                    partition.restart_ranges.append((event.generation, event.first_step, stop_step))
-                self.skipped_batch_count += event.step_count
+                self.skipped_batch_count += self._get_partition(process).add_restart(event)
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
             case ModelNotice():
