@@ -12,3 +12,6 @@ before the first loop, which needs the successors.
 **Cost.** None: the generation could not have been confirmed before the slowest script had followed it.
 
 **Test.** `test_script_that_restarts_late_causes_no_further_rollback` in tests/training/test_epoch_loop.py.
+
+**A regression.** A model tester of the rollbacks showed that a script which hung before its restart was never evicted: the waiting successors were no members of the generation, so nobody seemed to wait for it.
+They count as waiting now, and their partitions' absence timers stop; without the latter, the job still failed at the moment of the eviction. Test: `test_script_that_hangs_before_its_restart_is_evicted`.

@@ -163,24 +163,37 @@ def test_scripts_that_cannot_run_twice_do_not_restart_in_turns(jobs):
     assert job.load_model()["weight"].ravel().tolist() == [1] * 20
 
 
-def test_script_that_restarts_late_causes_no_further_rollback(jobs):
-    script = """
-        import os, pathlib, time, torch, ltps
+LATE_RESTART_SCRIPT = """
+    import os, pathlib, time, torch, ltps
 
-        marker = pathlib.Path(__file__).with_name("restarted")
-        model = torch.nn.Embedding.from_pretrained(torch.zeros(20, 1), freeze=False, sparse=True)
-        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 1)) as trainer:
-            try:
-                for index, ids in enumerate(trainer.iterate_batches(torch.arange(20))):
-                    (-model(ids)).sum().backward()
-                    trainer.step()
-                    if (trainer.generation, trainer.worker_index, index) == (1, 1, 9):
-                        os.kill(os.getpid(), 9)
-            finally:
-                while trainer.worker_index == 2 and not marker.exists():
-                    time.sleep(0.02)
-    """
-    job = jobs.start_job(jobs.write_job(script, EPOCH_SETTINGS))
+    marker = pathlib.Path(__file__).with_name("restarted")
+    model = torch.nn.Embedding.from_pretrained(torch.zeros(20, 1), freeze=False, sparse=True)
+    with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), 1)) as trainer:
+        try:
+            for index, ids in enumerate(trainer.iterate_batches(torch.arange(20))):
+                (-model(ids)).sum().backward()
+                trainer.step()
+                if (trainer.generation, trainer.worker_index, index) == (1, 1, 9):
+                    os.kill(os.getpid(), 9)
+        finally:
+            while trainer.worker_index == 2 and not marker.exists():
+                time.sleep(0.02)
+"""
+
+
+def test_script_that_hangs_before_its_restart_is_evicted(jobs):
+    script = LATE_RESTART_SCRIPT.replace("while ", "if ").replace(
+        "time.sleep(0.02)", "marker.touch(), time.sleep(600)"
+    )
+    job = jobs.run_job(
+        jobs.write_job(script, EPOCH_SETTINGS | {"data.max_partition_absence_s": 30})
+    )
+    assert "without a forward pass" in job.read_events("node_lost", name="worker:2")[0]["reason"]
+    assert job.load_model()["weight"].ravel().tolist() == [1] * 20
+
+
+def test_script_that_restarts_late_causes_no_further_rollback(jobs):
+    job = jobs.start_job(jobs.write_job(LATE_RESTART_SCRIPT, EPOCH_SETTINGS))
     wait_until(lambda: sum(e["name"] == "worker:0" for e in job.read_events("node_joined")) == 2)
     time.sleep(1)  # For a premature rollback.
     (jobs.directory / "restarted").touch()

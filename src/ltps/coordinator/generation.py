@@ -505,9 +505,17 @@ class RunningGeneration:
             member.generation = self.number
             self._membership.send_message(member, change)
 
+    def _find_waiting_successors(self) -> set[int]:
+        """Return the indexes of restarted scripts whose rollback waits for the others' restarts."""
+        if not (self._sequential_steps.is_required and self._membership.restarting_indexes):
+            return set()
+        ready = self._cluster.get_ready_workers(self.servers)
+        return {member.peer.index for member in ready if member.peer.peer_id not in self.workers}
+
     def _evict_hung_workers(self) -> None:
         steps = self.placement.first_step, self.get_step_range()[0]
-        reasons = self._hung_scripts.find_hung_workers(self.get_worker_members(), *steps)
+        workers, has_successor = self.get_worker_members(), bool(self._find_waiting_successors())
+        reasons = self._hung_scripts.find_hung_workers(workers, *steps, has_successor)
         for member, reason in reasons.items():
             self._evict_peer(member.peer, reason)
 
@@ -515,6 +523,8 @@ class RunningGeneration:
         indexes = {peer.index for peer in self._list_live_workers()} - self._finish_steps.keys()
         has_finished = self.get_final_step() is not None
         unread = [] if has_finished else self.readers.find_unread_partitions(indexes)
+        successors = self._find_waiting_successors()
+        unread = [index for index in unread if index not in successors]
         is_blocked = not indexes or self._cluster.sequential_steps.is_required
         self._unread_partitions.check_partitions(unread, is_blocked)
         missing = self.list_missing_scripts() if has_finished else []

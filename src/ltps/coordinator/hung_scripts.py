@@ -21,11 +21,15 @@ class HungScriptDetector:
         """The step of each worker that holds up or trails the others, and since when it does."""
 
     def find_hung_workers(
-        self, workers: list[Member], first_step: int, version: int
+        self,
+        workers: list[Member],
+        first_step: int,
+        version: int,
+        is_successor_waiting: bool = False,
     ) -> dict[Member, str]:
         """Return eviction reasons. `version` is the lowest shard version."""
         now, previous, self._suspects = self._clock.now, self._suspects, {}
-        is_any_waiting = any(self._is_waiting(member) for member in workers)
+        is_any_waiting = is_successor_waiting or any(self._is_waiting(member) for member in workers)
         reasons = {}
         for member in workers:
             step = (member.get_steps(self._generation) or (first_step,))[0]
