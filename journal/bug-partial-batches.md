@@ -15,7 +15,7 @@ one carried chunk stood for all later steps. End markers now count their carried
 With 7 kills at 10% loss, the counts of all six partitions then equalled the values.
 
 **Second fix.** Counting left the applied part in the model, so the export did not lack exactly the counted batches. A rollback had been rejected
-on the guess that nearly every lost worker would need one. That was wrong: a hop drops what it has not sealed, so most losses are exact.
+on the guess that nearly every lost worker would need one. That holds only for direct workers at high loss (see the rates below): a hop drops what it has not sealed.
 Hops now report the steps that they have accepted and those that they lack, and the job rolls back only if these overlap
 (coordinator/partial_batches.py). The simulator's oracle checks from the counters' values that no batch survives in part; it found real
 ones in three existing tests, which had expected no rollback.
@@ -29,8 +29,16 @@ Rollbacks in 30 simulated kills at evenly spread times (6 workers, 2 sites, 2 sh
 | Direct | 0 | 3 |
 | Direct | 10% | 3 |
 
-A relayed worker has one hop, over shared memory, so its rate does not depend on the number of workers or shards. A direct worker's should grow
-with the shards and the loss. Neither was measured at 512 workers.
+Real processes roll back far more often than these simulated direct workers. An independent model tester of this change measured:
+
+| Worker | Loss | Rollbacks per lost worker |
+|---|---|---|
+| Direct | 10% | 5 of 7 |
+| Direct | 3% | 2 of 9 |
+| Behind a relay | | 3 of 69 |
+
+A relayed worker has one hop, over shared memory, so its rate should not depend on the number of workers or shards. A direct worker's should grow
+with the shards. Neither was measured at 512 workers.
 
 The first version crashed a relay that reported to the hop of a new route, to which it had yet to connect.
 
@@ -38,6 +46,12 @@ The first version crashed a relay that reported to the hop of a new route, to wh
 if the worker's route has just moved, since its new hop knows nothing of the earlier messages.
 
 **Not fixed.** A model tester showed that the rollback also repeats a batch that has killed its worker, which used to be skipped. With direct workers and 5% loss,
-a batch that raises failed the job in 1 of 4 runs at `job.max_restart_count = 1`. One whose loading kills the worker cost 5 rollbacks, and 68 of 240 batches were skipped instead of 9.
+a batch that raises failed the job in 1 of 7 runs at `job.max_restart_count = 1`. One whose loading kills the worker cost 5 rollbacks, and 68 of 240 batches were skipped instead of 9
+(21 in another run, with a higher `sync.loss_limit`). A relayed worker that is killed in its deferred weight gradients cost 2 rollbacks without any packet loss.
+No export held a partial batch. The rollback stays, since without it the model is wrong.
+
+Skipping only the partial batch in the replay would not suffice: with prefetching, the batch whose loading kills the worker is a later one.
+The replay has to skip the lost worker's batches from the first incomplete step through the prefetched ones, by partition, also under a later leader,
+and count them. That is not implemented. tests/known_issues/test_repeated_failures.py shows the replay.
 
 **Tests.** tests/simulation/test_partial_batches.py, and test_loss_accounting.py and test_interrupted_stages.py in tests/exchange.
