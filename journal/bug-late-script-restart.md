@@ -17,4 +17,4 @@ before the first loop, which needs the successors.
 They count as waiting now, and their partitions' absence timers stop; without the latter, the job still failed at the moment of the eviction. Test: `test_script_that_hangs_before_its_restart_is_evicted`.
 
 **Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. They presumably connect to the old relay before it exits;
-that was not traced, and no fix was tried. tests/known_issues/test_repeated_rollbacks.py.
+that was not traced, and no fix was tried. tests/known_issues/test_repeated_failures.py.
