@@ -10,6 +10,7 @@
 | `LTPS_RESTART=1 python SCRIPT` deleted its own worker's log (a model tester of the promises) | That log precedes the launcher, which took it for the earlier run's | The worker names its log to the launcher | `test_restart_under_plain_python_keeps_its_own_log` |
 | A corrected evaluation script kept the best score of release 0.3 | That record does not name the score's source, which counted as the training script | An unknown source is evaluated again, and keeps its score if the script does not log the metric | `test_best_score_of_release_0_3_is_outdated_unless_the_training_script_computed_it` |
 | `ltps report --check` passed on a coordinator's host that had missed the export, and had no model or an older one | The logs describe the job, not the host | The gate compares the file's step with the job's | `test_gate_fails_on_a_host_whose_model_is_outdated_or_missing` |
+| It also passed on a host that had missed a corrected rerun, and whose model of the same step had `ltps_failure` (an independent model tester of the end of a job) | The gate compared only the step | A model with that key fails the gate | The same test |
 
 The tests are in tests/launcher/test_reruns.py and tests/recovery/test_run_tracker.py.
 

@@ -7,7 +7,9 @@ import sys
 from unittest.mock import Mock
 
 import pytest
+from safetensors import safe_open
 from safetensors.numpy import load_file
+from safetensors.torch import load, save
 
 from ltps.checkpoint.score import Score, read_score, write_score
 from ltps.control.best_messages import BestChanged
@@ -304,6 +306,11 @@ def test_gate_fails_on_a_host_whose_model_is_outdated_or_missing(jobs, tmp_path)
     outdated = shutil.copy(path := directory / "model.safetensors", tmp_path)
     jobs.run_job(job_file, overrides={"job.step_count": 4})
     run_ltps("report", directory, "--check")
+    with safe_open(path, "pt") as file:  # As on a standby's host that missed a corrected rerun.
+        metadata = file.metadata() | {"ltps_failure": "its job failed with exit code 1"}
+    path.write_bytes(save(load(path.read_bytes()), metadata))
+    result = run_ltps("report", directory, "--check", expected_exit_code=1)
+    assert "job's model" in " ".join(result.stdout.split())
     shutil.move(outdated, path)  # As on a standby's host that was lost in the last evaluation.
     for _ in range(2):
         result = run_ltps("report", directory, "--check", expected_exit_code=1)

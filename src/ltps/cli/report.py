@@ -13,6 +13,7 @@ from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.terminal import truncate_items
 from ltps.analysis.verification import VerificationResult, verify_records
+from ltps.checkpoint.export import FAILURE_KEY
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME
@@ -93,10 +94,12 @@ def _check_model(
     if not (output_directory / COORDINATOR_DIRECTORY_NAME).exists():  # A copy of the logs.
         return
     steps = {summary.saved_step} | ({best_step} & {summary.model_step})
-    path, step = output_directory / MODEL_FILE_NAME, ""
+    path, step, failure = output_directory / MODEL_FILE_NAME, "", None
     with contextlib.suppress(OSError, InvalidHeaderError), path.open("rb") as file:
-        step = read_header(file.read).metadata.get("step", "")
-    if not (step.isdecimal() and int(step) in steps):
+        metadata = read_header(file.read).metadata
+        step, failure = metadata.get("step", ""), metadata.get(FAILURE_KEY)
+    is_rejected = failure and report.verdict.level == "good"  # An earlier launch exported it.
+    if is_rejected or not (step.isdecimal() and int(step) in steps):
         problem = f"{path} is missing or is not the job's model; use another coordinator's host"
         report.verdict.problems.insert(0, problem)
         if report.verdict.level == "good":
