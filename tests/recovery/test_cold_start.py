@@ -87,6 +87,18 @@ def test_newer_checkpoint_that_appears_after_the_wait_is_restored(jobs):
     assert "only 2 of 3 servers are running" in job.read_output()
 
 
+def test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
+    abandoned_step, start = revert_majority(hosts), time.time()
+    overrides = {"checkpoint.interval_s": 3600}
+    job = hosts.start_hosts("ac", "--resume", overrides=SHORT_WAIT | overrides)
+    accepted = wait_for_next_event(job, "generation_started", start, timeout_s=180)
+    hosts.kill_hosts()
+    job = hosts.start_hosts("abc", overrides=overrides)
+    restored = wait_for_next_event(job, "generation_started", accepted["time"], timeout_s=180)
+    assert restored["first_step"] == accepted["first_step"] < abandoned_step
+
+
 def test_launch_without_a_server_does_not_wait_if_the_other_disks_are_known_to_be_current(jobs):
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
     hosts.start_training()

@@ -5,7 +5,7 @@ import pytest
 
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointId, ParentRun
-from ltps.checkpoint.records import BestRecord
+from ltps.checkpoint.records import BestRecord, RunRecord
 from ltps.checkpoint.store import CheckpointStore
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.errors import JobError, MetadataPendingError
@@ -339,3 +339,15 @@ def test_extension_after_the_stop_time_stays_unfinished(hosts):
         hosts.launch(step_count=20, is_after_stop_time=True)
         assert hosts.tracker.resolve_outcome(stop) == stop
         assert hosts.tracker.create_end_event(stop).is_repeated
+
+
+def test_stores_of_diverged_branches_are_refused(tmp_path):
+    hosts = Hosts(tmp_path)
+    hosts.launch()
+    server, record = hosts._list_servers()[0], hosts.catalog.record
+    hosts.catalog.start_branch()
+    hosts.catalog.merge_reports([server])  # A store of the parent branch is accepted.
+    record = msgspec.structs.replace(record, run=RunRecord(branch_ids=["other"]))
+    server.stores = [msgspec.structs.replace(server.stores[0], record=record)]
+    with pytest.raises(JobError, match="has diverged"):
+        hosts.catalog.merge_reports([server])

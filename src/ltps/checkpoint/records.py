@@ -12,6 +12,8 @@ from ltps.checkpoint.format import CheckpointId, Manifest, ParentRun
 from ltps.exchange.assignment import USABLE_EXIT_CODES, Outcome
 from ltps.link.interfaces import Role
 
+_GENERATIONS_PER_BRANCH = 100_000
+
 
 class Slot(NamedTuple):
     """Identifies a supervised process across its restarts."""
@@ -109,6 +111,17 @@ class RunRecord(msgspec.Struct, frozen=True):
     """The stores retain this checkpoint."""
     threshold_result: ThresholdResult | None = None
     validators: ValidatorRecord | None = None
+    branch_ids: list[str] = []
+    """One for each `--resume` that accepted a checkpoint although a store may have a newer one."""
+
+    @property
+    def first_generation(self) -> int:
+        """Of the newest branch. It outranks the generations that only missing stores know."""
+        return len(self.branch_ids) * _GENERATIONS_PER_BRANCH
+
+    def has_diverged(self, other: "RunRecord") -> bool:
+        """Return whether neither `branch_ids` is a prefix of the other."""
+        return any(a != b for a, b in zip(self.branch_ids, other.branch_ids, strict=False))
 
     def get_ending(self, checkpoint_id: CheckpointId) -> RunEnding | None:
         return self.ending if self.ending and self.ending.checkpoint_id == checkpoint_id else None

@@ -132,6 +132,11 @@ class Catalog:
         """Set fields of `run`. The next grant or `replicate_state` writes them."""
         self._run_changes = self._run_changes | changes
 
+    def start_branch(self) -> None:
+        """Make the next grant abandon every newer checkpoint that a missing store holds."""
+        if self._proposer not in self.run.branch_ids:
+            self.update_run(branch_ids=[*self.run.branch_ids, self._proposer])
+
     def add_manifest(self, manifest: Manifest) -> None:
         if self.saved is None or manifest.checkpoint_id >= self.saved.checkpoint_id:
             self._manifests.setdefault(manifest.checkpoint_id, manifest)
@@ -151,6 +156,7 @@ class Catalog:
             self._forget_discarded_runs(servers)
         for member in servers:
             for report in member.stores:
+                self._check_branch(member, report.record)
                 for manifest in report.manifests:
                     if self._accept_history(member, manifest):
                         self._merge_manifest(manifest)
@@ -386,7 +392,7 @@ class Catalog:
     def _reserve_generation(self) -> int:
         """Return a generation that no launch from an imported copy will use again."""
         leadership = self._leadership
-        generation = max(self.generation, self._inherited_generation) + 1
+        generation = max(self.generation, self._inherited_generation, self.run.first_generation) + 1
         if self.saved is None:
             return generation
         if leadership.metadata.reserved_generation != generation:
@@ -502,6 +508,17 @@ class Catalog:
                 else report
                 for report in member.stores
             ]
+
+    def _check_branch(self, member: Member, record: GenerationRecord | None) -> None:
+        if self.is_restart_pending or not (record and self.record):
+            return
+        if record.history_id == self.record.history_id and record.run.has_diverged(self.run):
+            raise JobError(
+                ExitCode.INVALID_INPUT,
+                f"run {record.history_id} has diverged: {member.peer.name} on host "
+                f"{member.slot.host_id} continued it from another --resume than the coordinator "
+                "or another store; move away the data directories of one of them",
+            )
 
     def _accept_history(self, member: Member, manifest: Manifest) -> bool:
         if self.history_id not in (None, manifest.history_id):

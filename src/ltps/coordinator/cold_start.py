@@ -32,6 +32,8 @@ def check_stores(cluster: Cluster) -> str | None:
     timeout_s = get_pre_stall_timeout(cluster.config)
     if cluster.clock.now - cluster.declaration_time < timeout_s:
         raise RecoveryBlockedError(f"{wait_reason}, and have {timeout_s:g} s")
+    if record and cluster.run.request.is_resume_forced and not is_restart:
+        catalog.start_branch()
     return (
         f"starting after {timeout_s:g} s although only {state}: "
         "the others' stores were not searched for a newer checkpoint"

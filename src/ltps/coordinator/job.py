@@ -387,7 +387,8 @@ class JobController:
 
     def _record_rollback(self, generation: RunningGeneration) -> None:
         base = self._catalog.record.base if self._catalog.record else None
-        unsaved_count = generation.number - 1 - (base.generation if base else 0)
+        base_generation = max(base.generation if base else 0, self._catalog.run.first_generation)
+        unsaved_count = generation.number - 1 - base_generation
         if indexes := self._membership.restarting_indexes:
             indexes -= {member.peer.index for member in self._membership.get_members("worker")}
         elif self._recovery_reason or unsaved_count > 1:
