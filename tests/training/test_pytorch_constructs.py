@@ -221,8 +221,8 @@ def test_dynamic_tables_take_jagged_ids_without_a_trainer():
     torch.testing.assert_close(table(jagged_ids).values(), table(ids))
     expected = bag(ids, offsets[:-1], weights)
     torch.testing.assert_close(bag(jagged_ids, per_sample_weights=jagged_weights), expected)
-    with pytest.raises(AssertionError, match="no nested ids"):
-        ltps.torch.convert_for_serving(bag)(jagged_ids)
+    converted = ltps.torch.convert_for_serving(bag)
+    torch.testing.assert_close(converted(jagged_ids, per_sample_weights=jagged_weights), expected)
 
 
 def test_dynamic_table_trains_with_nesterov_momentum_without_a_trainer():

@@ -22,3 +22,8 @@ def test_values_keep_their_types():
 def test_unsupported_value_is_named_by_its_path():
     with pytest.raises(TypeError, match=r"state\['hooks'\]\[1\] has type function"):
         encode_value({"hooks": [1, lambda: None]}, "state")
+
+
+def test_tensor_of_a_dtype_that_safetensors_lacks_is_restored():
+    value = torch.randn(2, 3, dtype=torch.complex128).conj().T
+    torch.testing.assert_close(decode_value(encode_value(value, "state")), value, rtol=0, atol=0)

@@ -21,6 +21,7 @@ from ltps.checkpoint.discovery import (
 )
 from ltps.checkpoint.file_system import Buffer, LocalFileSystem
 from ltps.checkpoint.format import (
+    FAILURE_KEY,
     WORKERS_PART,
     CheckpointError,
     CheckpointId,
@@ -41,7 +42,6 @@ from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_nam
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
 
-FAILURE_KEY = "ltps_failure"
 NOT_TRAINED = "its job has trained nothing"
 _THREAD_COUNT = 4
 _WINDOW_SIZE = 16 << 20

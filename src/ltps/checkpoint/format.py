@@ -13,6 +13,8 @@ FORMAT_VERSION = 1
 DYNAMIC_FORMAT_VERSION = 2
 """The format of a manifest with a dynamic table, which a reader of format 1 would take as empty."""
 WORKERS_PART = "workers"
+FAILURE_KEY = "ltps_failure"
+"""In the metadata of an export that starts no other job."""
 
 T = TypeVar("T")
 

@@ -13,7 +13,7 @@ from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.terminal import truncate_items
 from ltps.analysis.verification import VerificationResult, verify_records
-from ltps.checkpoint.export import FAILURE_KEY
+from ltps.checkpoint.format import FAILURE_KEY
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME

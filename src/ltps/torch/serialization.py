@@ -1,6 +1,8 @@
 """A MessagePack encoding of nested Python, NumPy and PyTorch values that runs no code to decode."""
 
+import contextlib
 import enum
+import functools
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from typing import Any
@@ -25,6 +27,8 @@ class _Tag(enum.IntEnum):
     TENSOR = 8
     ARRAY = 9
     NUMPY_SCALAR = 10
+    TENSOR_BYTES = 11
+    """For a dtype that safetensors lacks, such as complex128."""
 
 
 _COLLECTIONS: dict[int, Any] = {_Tag.LIST: list, _Tag.TUPLE: tuple, _Tag.SET: set}
@@ -57,10 +61,26 @@ def decode_value(data: bytes) -> Any:
     return _parse_tree(msgpack.decode(data))
 
 
+def get_tensor_bytes(tensor: torch.Tensor) -> bytes:
+    items = tensor.detach().resolve_conj().flatten().clone(memory_format=torch.contiguous_format)
+    return items.view(torch.uint8).numpy().tobytes()
+
+
+@functools.cache
+def _is_safetensors_dtype(dtype: torch.dtype) -> bool:
+    with contextlib.suppress(KeyError):
+        safetensors.torch.load(encode_tensors({"value": torch.empty(1, dtype=dtype)}))
+        return True
+    return False
+
+
 def _build_tree(value: Any, path: str) -> Any:
     """Return a MessagePack scalar, or a list that starts with a tag."""
-    if isinstance(value, torch.Tensor):
+    if isinstance(value, torch.Tensor) and _is_safetensors_dtype(value.dtype):
         return [_Tag.TENSOR, value.detach().clone()]
+    if isinstance(value, torch.Tensor):
+        dtype_name = str(value.dtype).removeprefix("torch.")
+        return [_Tag.TENSOR_BYTES, dtype_name, list(value.shape), get_tensor_bytes(value)]
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
         array_tag = _Tag.ARRAY if isinstance(value, np.ndarray) else _Tag.NUMPY_SCALAR
         return [array_tag, value.dtype.str, value.shape, value.tobytes()]
@@ -91,6 +111,10 @@ def _parse_tree(tree: Any) -> Any:
     match tree:
         case [_Tag.TENSOR, data]:
             return safetensors.torch.load(data)["value"]
+        case [_Tag.TENSOR_BYTES, dtype_name, shape, data]:
+            tensor = torch.empty(shape, dtype=getattr(torch, dtype_name))
+            tensor.view(-1).view(torch.uint8).numpy()[:] = np.frombuffer(data, np.uint8)
+            return tensor
         case [_Tag.ARRAY | _Tag.NUMPY_SCALAR as tag, dtype, shape, data]:
             array = np.frombuffer(data, dtype).reshape(shape).copy()
             return array if tag == _Tag.ARRAY else array[()]

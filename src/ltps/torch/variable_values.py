@@ -15,7 +15,7 @@ import torch
 from torch import Tensor, nn
 
 from ltps.torch.iteration_results import ClockReadings, is_plain_tensor
-from ltps.torch.serialization import decode_value, encode_value
+from ltps.torch.serialization import decode_value, encode_value, get_tensor_bytes
 
 _MAX_VALUE_BYTES = 1 << 16
 _MAX_WEIGHT_COPY_BYTES = 1 << 22
@@ -216,8 +216,7 @@ def _freeze_value(value: Any, free_bytes: list[int]) -> object:
     if free_bytes[0] < 0:
         raise _NotPlainError
     if isinstance(value, Tensor):
-        items = value.detach().resolve_conj().flatten().clone(memory_format=torch.contiguous_format)
-        return value.shape, value.dtype, items.view(torch.uint8).numpy().tobytes()
+        return value.shape, value.dtype, get_tensor_bytes(value)
     if is_array:
         return value.shape, value.dtype.str, value.tobytes()
     if isinstance(value, _CONTAINER_TYPES):

@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 
 from ltps.checkpoint.discovery import BEST_DIRECTORY_PREFIX
-from ltps.checkpoint.export import FAILURE_KEY, NOT_TRAINED
-from ltps.checkpoint.format import CheckpointId, ParentRun
+from ltps.checkpoint.export import NOT_TRAINED
+from ltps.checkpoint.format import FAILURE_KEY, CheckpointId, ParentRun
 from ltps.checkpoint.legacy_outcome import read_legacy_outcome
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
 from ltps.checkpoint.records import describe_failed_job
