@@ -38,6 +38,8 @@ The tests are in `test_restored_caches.py` and `test_epoch_decisions.py`.
 A script with `state` that only logged an oversized result was refused on every resume. That refusal is undone: the first read of the tensor gives a warning
 (`test_restored_script_state.py`). The cost is that a script which does put it into `state` continues with one value from weights that are one step newer (`test_inexact_resumes.py`).
 
+A variable with a complex128 tensor crashed a script without any fault, which an existing test showed. Tensors of a dtype that safetensors lacks are now saved as bytes (`test_serialization.py`).
+
 **Regressions that stay**, because the earlier bugs trained other steps silently (`tests/known_issues/test_refused_restores.py`).
 
 - A skipped epoch that takes a branch with another loop is refused. A replaced loop and an omitted one give the same source lines, X Y Y before and Y Y Y now,

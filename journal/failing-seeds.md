@@ -5,7 +5,10 @@ since a change of timing moves a seed off its fault. Those that are open are in 
 
 While the excuses were being bounded, 4,550 new seeds across all flags ran on six successive versions. Eleven failed, and all pass now: 10000347 through the oracle,
 and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 10002730, 10003224 and 10004488 through
-[causes that the stricter checker did not measure yet](bug-unbounded-excuses.md). Only the last 550 ran on the final version. The target of 10,000 is not met.
+[causes that the stricter checker did not measure yet](bug-unbounded-excuses.md).
+
+Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
+(`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. The target of 10,000 on one commit is not met.
 
 ## Open
 
