@@ -99,6 +99,8 @@ class IterationResults:
         def select_results(byte_count: int) -> SavedResults:
             results = dict(values)
             for path, array, version in sorted(arrays, key=lambda item: _count_bytes(item[1])):
+                if type(array) is list and not set(map(type, array)) <= {bool, int, float}:
+                    continue
                 if version is not None and version != array._version:
                     results[path] = b""
                 elif (byte_count := byte_count - _count_bytes(array)) >= 0:
@@ -184,7 +186,10 @@ def _map_values(
             members, is_attribute = get_record_attributes(value), True
         keys = list(members) if len(members) <= _MAX_ITEM_COUNT or members is not value else ()
     for key in keys:
-        item = dict.get(members, key) if isinstance(members, dict) else members[key]
+        try:
+            item = dict.get(members, key) if isinstance(members, dict) else members[key]
+        except IndexError:  # Another thread has removed it.
+            continue
         if not isinstance(key, int | str):
             continue
         result = _map_values(f"{path}[{key!r}]", item, visit, visited_ids, depth + 1, is_attribute)
@@ -201,17 +206,19 @@ def is_plain_tensor(value: object) -> TypeGuard[Tensor]:
     if type(value) is not Tensor or value.layout != torch.strided:
         return False
     is_special = value.is_nested or value.is_meta or value.is_quantized
-    return not is_special and value.untyped_storage() not in parameter_storages
+    if is_special or not torch._C._has_storage(value):  # A tensor from `torch.func` has none.
+        return False
+    return value.untyped_storage() not in parameter_storages
 
 
 def _is_result(value: object) -> bool:
     if type(value) is Tensor:
         return is_plain_tensor(value)
-    if type(value) is np.ndarray:
+    if type(value) is np.ndarray or isinstance(value, np.generic):
         return value.dtype.kind in "biufc"
     if type(value) is list:  # The result of `tolist()`.
         return len(value) > _MAX_ITEM_COUNT and type(value[0]) in (bool, int, float)
-    return type(value) in (bool, int, float) or isinstance(value, np.number | np.bool_)
+    return type(value) in (bool, int, float)
 
 
 def _create_reference(value: Any) -> Callable[[], Any]:
@@ -232,6 +239,6 @@ def _count_bytes(array: Any) -> int:
 
 
 def _compute_checksum(value: Any) -> bytes:
-    with contextlib.suppress(TypeError):
+    with contextlib.suppress(TypeError, UnicodeEncodeError):
         return zlib.crc32(encode_value(value, "result")).to_bytes(4)
     return b"?"

@@ -94,13 +94,14 @@ def _build_tree(value: Any, path: str) -> Any:
     if tag in _MAPPINGS:
         items = [
             [_build_tree(key, path), _build_tree(item, f"{path}[{key!r}]")]
-            for key, item in value.items()
+            for key, item in list(value.items())
         ]
         return [tag, *items]
     if tag in _COLLECTIONS and set(map(type, value)) <= {float, str}:
         return [tag, *value]  # A history of losses grows long, and is copied at every step.
     if tag in _COLLECTIONS:
-        return [tag, *(_build_tree(item, f"{path}[{index}]") for index, item in enumerate(value))]
+        members = enumerate(list(value))  # Another thread may change a script's variable.
+        return [tag, *(_build_tree(item, f"{path}[{index}]") for index, item in members)]
     raise TypeError(
         f"{path} has type {type(value).__name__}, which a checkpoint cannot hold; use numbers, "
         "strings, bytes, tensors, NumPy arrays, lists, tuples, sets and dicts"

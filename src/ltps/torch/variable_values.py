@@ -115,7 +115,7 @@ class VariableValues:
                 continue  # An earlier release has written the checkpoint.
             target = None if is_replaced else history.first_value
             if (result := _load_value(target, decode_value(data))) is not value:
-                assign(result)
+                assign(_copy_requires_grad(value, result))
 
     def describe_values(
         self, slots: dict[str, Slot], saved: SavedValues, other_names: Collection[str]
@@ -220,19 +220,28 @@ def _freeze_value(value: Any, free_bytes: list[int]) -> object:
     if is_array:
         return value.shape, value.dtype.str, value.tobytes()
     if isinstance(value, _CONTAINER_TYPES):
-        members = [*value, *value.values()] if isinstance(value, dict) else value
+        # A copy, since another thread may change the container.
+        members = [*value, *value.values()] if isinstance(value, dict) else [*value]
         return type(value).__name__, *(_freeze_value(item, free_bytes) for item in members)
     return repr(value)
 
 
 def _encode_plain(value: Any) -> bytes | None:
-    with contextlib.suppress(TypeError):
+    with contextlib.suppress(TypeError, UnicodeEncodeError):
         return encode_value(value, "variable")
     return None
 
 
 def _describe_data(data: bytes) -> str:
     return f"a value with checksum {zlib.crc32(data):08x}"
+
+
+def _copy_requires_grad(original: Any, saved: Any) -> Any:
+    """Return `saved`, which replaces `original`, whose `grad` the script may read."""
+    is_tracked = isinstance(original, Tensor) and original.requires_grad and original.is_leaf
+    if is_tracked and isinstance(saved, Tensor) and saved.dtype == original.dtype:
+        saved.requires_grad_()
+    return saved
 
 
 def _load_value(target: Any, saved: Any, is_nested: bool = False) -> Any:
@@ -242,7 +251,7 @@ def _load_value(target: Any, saved: Any, is_nested: bool = False) -> Any:
     if isinstance(saved, Tensor | np.ndarray):
         # A container's item may have been replaced by a view of the data.
         if is_nested or (target.shape, target.dtype) != (saved.shape, saved.dtype):
-            return saved
+            return _copy_requires_grad(target, saved)
         array: Any = target.data if isinstance(target, Tensor) else target
         array[...] = saved
     elif isinstance(saved, dict):
