@@ -40,6 +40,10 @@ A script with `state` that only logged an oversized result was refused on every 
 
 A variable with a complex128 tensor crashed a script without any fault, which an existing test showed. Tensors of a dtype that safetensors lacks are now saved as bytes (`test_serialization.py`).
 
+An independent model tester of restored variables found more such crashes: a tensor from `torch.func`, a deque that a thread refills, and a file name that is not UTF-8 ended
+step 0; a `np.timedelta64` or a long list with a `datetime` kept a stop signal from saving; and a restored tensor lacked `requires_grad`. Values that cannot be encoded are now
+left out, containers are copied before they are read, and `requires_grad` is kept, at no cost (`test_variable_kinds.py`).
+
 **Regressions that stay**, because the earlier bugs trained other steps silently (`tests/known_issues/test_refused_restores.py`).
 
 - A skipped epoch that takes a branch with another loop is refused. A replaced loop and an omitted one give the same source lines, X Y Y before and Y Y Y now,
