@@ -19,3 +19,7 @@ A curriculum in a global variable, or one that loader processes read, now ends a
 
 **Found while fixing it.** A pipeline of `torchdata.nodes` resumed only where the number of attempts happened to equal its epoch, and repeated an epoch's order after some positions.
 Its nodes now count as components, so their generators are restored, and a state from between two passes is applied at once (`test_stateful_sources.py`).
+
+**Open**, found by a model that audited the tests. In three cases, a resume with two swapped samples still trains one twice and the other never, and exits with 0. A lost worker of a stateless job takes its digest
+since the last checkpoint with it. A stateful source is compared in its last batch only if the script has edited its state, or if its replay raises; refusing those would refuse unchanged data too.
+No further fix was tried. tests/known_issues/test_uncompared_batches.py.

@@ -15,3 +15,5 @@
 The tests are in tests/launcher/test_reruns.py and tests/recovery/test_run_tracker.py.
 
 **Cost.** A copy that is launched without `--restart` still continues the original's stores, since it is the same run.
+
+**A regression.** The gate's check of `ltps_failure` imported the export module, so every command loaded Numba and an image compiled its kernels again. The key is now defined in checkpoint/format.py, at no cost.

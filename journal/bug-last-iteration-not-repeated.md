@@ -10,6 +10,8 @@
 
 **Rejected.** Saving no such checkpoint, which would lose up to a checkpoint interval at every stop in that validation.
 
-**Limit.** No checkpoint can follow the saved one, so the export lacks a change of a buffer that the repeated code makes.
+**Cost.** The rerun repeats that iteration's validation.
+
+**Limit.** No checkpoint can follow the saved one, so the export lacks a change of a buffer that the repeated code makes (tests/known_issues/test_validated_exports.py).
 
 **Test.** `test_rerun_repeats_the_interrupted_validation_of_the_last_step` in tests/training/test_selected_means.py.

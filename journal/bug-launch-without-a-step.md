@@ -20,3 +20,6 @@ only repeats a failed end now ignores that time.
 `--resume` on a finished run, and an extension after `job.stop_time`, trained nothing and turned `good` into a warning. That warning also keeps a `--resume` with new inputs that trains nothing
 from passing the gate, so it could not simply go. `job_ended` now says whether the model was delivered before with the same training inputs, and the summary then keeps the earlier outcome.
 A launch after the stop time records no new step count, which had made its repetition exit with 2. Tests: `test_resume_without_a_step_keeps_the_verdict` and `test_extension_after_the_stop_time_stays_unfinished`.
+
+**Open**, found by an independent model tester of the job's result. If the final script code of such a `--resume` raises, the delivered model is rewritten with `ltps_failure`, and the verdict becomes `failed` until a rerun.
+The launch's failure is attributed to a checkpoint that it has not changed. No fix was tried, for lack of time. tests/known_issues/test_rerun_results.py.

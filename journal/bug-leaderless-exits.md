@@ -2,6 +2,8 @@
 
 **Found by** an independent model tester of the known limits; see [the eviction stalls](bug-eviction-stalls.md).
 
+**Symptom.** After a worker had exited during a coordinator outage, no step was trained until there was a leader again.
+
 **Cause.** A step waits at the staleness bound until a worker delivers or is evicted, and only a leader evicts.
 
 **Fix.** A launcher whose heartbeats go unanswered tells the servers of each worker that has exited, and they tell its relay. In a stateless job, hops then no longer wait

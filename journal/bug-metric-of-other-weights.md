@@ -22,5 +22,6 @@ match no optimizer state. An average in the model's buffers is exported already.
 **Limit.** A metric is a number, so its origin cannot be proved. One of a copy is accepted if the model ran in the same validation, which
 distillation needs. So is one of a compiled model whose weights are swapped in after `eval()` and restored before the call, and one of a copy after `Module.compile`.
 A model that runs only within a compiled function is refused if an eager teacher of its shapes runs beside it.
+The finder's script for `torch.compile(module)` passes, but these three cases still show: their passes run no hook. No fix was tried. tests/known_issues/test_validated_exports.py.
 
 **Test.** `test_best_metric_of_other_weights_is_refused` in tests/training/test_selected_means.py.

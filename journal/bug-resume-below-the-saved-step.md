@@ -23,6 +23,9 @@ Servers beyond `cluster.server_count` cannot be awaited once every record of the
 and before its reply, a server writes the store's record order and newest manifest id to `/dev/shm`. A store that is not behind that file has lost nothing that it acknowledged, so a majority of such stores needs no wait.
 A store that is behind names the manifest that it has lost, and the launch exits with 6 unless the other stores rule that checkpoint out. Unlike inode numbers or change times, this also detects a volume's snapshot.
 
+A model tester of the job's result found that the witnesses blocked a restored backup with exit code 6, even with `--resume`, if another host was permanently lost: the option only counted once no server was missing.
+It now skips that check (`test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_missing`), and [abandons the missing host's checkpoints](bug-revived-history.md).
+
 | What remains | Why |
 |---|---|
 | After a reboot, reverted disks and a host that is absent for the whole wait resume an older checkpoint | That equals a power loss after which one host stays down. Stopping there would make every such relaunch need an operator |

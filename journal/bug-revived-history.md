@@ -1,6 +1,8 @@
 # A returning host revived the history that `--resume` had abandoned
 
-**Found by** an independent model tester of the end of a job. Two hosts were restored from a backup of step 20, and `--resume` delivered
+**Found by** an independent model tester of the end of a job.
+
+**Symptom.** Two hosts were restored from a backup of step 20, and `--resume` delivered
 step 30 while the third was down. That host returned with the abandoned step 40. The next launch continued it and exited with 0, or with 6 if a part was missing.
 
 **Cause.** The restored stores granted generation 2 a second time, so the catalog ranked the abandoned manifest as the newest.
@@ -12,6 +14,9 @@ cannot be ordered, and the job exits with 2. Earlier records have an empty list.
 **Rejected.** Erasing the returning store would need a new store operation, since both lines use the same checkpoint ids. Generations from the wall clock would guess the order of two branches.
 
 **Cost and limits.** Generation numbers jump. A branch is assumed to have fewer than 100,000 generations. An abandoned checkpoint may remain as an older one until retention prunes it.
-A launch without `--resume` starts no branch, since nobody has accepted a loss: a newer checkpoint that appears later is still restored.
+
+**Open.** A launch without `--resume` starts no branch, since nobody has accepted a loss: a newer checkpoint that appears later is still restored. But a backup also resumes without that option, if its logs are
+as old or were moved away, and no witness remains. The returning host's checkpoint then outranks the steps that were delivered since, and the job exits with 6 if that host lacks a part of it.
+No fix was tried. tests/known_issues/test_lost_hosts.py.
 
 **Tests.** `test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint` and `test_stores_of_diverged_branches_are_refused`.

@@ -11,8 +11,9 @@ subtracts from absences the steps without a batch, and those after the worker's 
 the partition's last trained step, and if a substitute has trained a batch of it.
 
 **An end within the absence.** Only the substitutes' turns showed it: `FAULT_SEEDS=3052` reported 3 skipped batches for 2, and a model tester of the checks saw 93 for 1.
-Now a substitute or a returning worker that gets StopIteration searches backward for the last batch, and logs `partition_ended`. That costs a logarithmic number of `load_batch` calls, once per partition and process.
-A host that finds no batch at all logs no end.
+Now a substitute or a returning worker that gets StopIteration searches backward for the last batch, and logs `partition_ended`. A host that finds no batch at all logs no end.
+
+**Cost.** A logarithmic number of `load_batch` calls, once per partition and process.
 
 **What remains.** If the job ends before a substitute or the worker itself has loaded a step past the end, the rest of the absence counts as skipped. Batches were skipped in that case anyway.
 A worker that returns with no step left does not enter its loop; a search there was not tried. tests/known_issues/test_batch_counts.py.

@@ -3,8 +3,10 @@
 import os
 from unittest import mock
 
+import pytest
+
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
-from tests.known_issues.support import mark_known_issue
+from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import RETURNED_TOTAL, assert_exact_restores, train_script
 from tests.training.test_restored_script_state import OVERSIZED_RESULT
@@ -52,3 +54,47 @@ def test_resume_of_an_edited_script_keeps_the_total_of_its_epoch(tmp_path):
 def test_resume_keeps_an_oversized_result_that_reaches_the_state(jobs):
     script = OVERSIZED_RESULT.format(statement='state["total"] += logits[0].item()')
     assert_resume_equals_pytorch(jobs, script, [STOP_SIGNAL])
+
+
+ALIASED_LIST = """
+histories = [[1.0]]
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        history = []
+        histories.append(history)
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(sum(histories[-1]), len(history))
+            history.append(batch + 0.5)
+"""
+ALIASED_DICT = """
+statistics = {task: {"scale": 1.0} for task in range(2)}
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        current = statistics[epoch % 2]
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(current["scale"], sum(item["scale"] for item in statistics.values()))
+            current["scale"] += batch + 0.5
+"""
+SET_OF_STAGES = """
+started_stages, weight = set(), 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        for batch in trainer.iterate_batches(range(3)):
+            if epoch >= 1 and "late" not in started_stages:
+                started_stages.add("late")
+                weight = 0.5
+                model.register_forward_hook(lambda module, inputs, output: 0 * output + 7)
+            train_batch(weight, model(torch.zeros(1)).item() == 7)
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        create_case("aliased_list", "each name gets its own copy", ALIASED_LIST),
+        create_case("aliased_dict", "each name gets its own copy", ALIASED_DICT),
+        create_case("set_of_stages", "the set is restored without its hook", SET_OF_STAGES),
+    ],
+)
+def test_restored_containers_give_the_same_steps(tmp_path, script):
+    assert train_script(tmp_path, script, {7: "step_count"}) == train_script(tmp_path, script, {})

@@ -1,7 +1,9 @@
 """An export must have the weights of its metric, and the buffers of its last iteration."""
 
+import pytest
+
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import mark_known_issue
+from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import (
     BEST_SCORE,
     SINGLE_WORKER,
@@ -42,3 +44,40 @@ def test_rerun_exports_the_buffers_of_the_repeated_last_iteration(jobs):
     job_file = write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 3})
     run_until_interruption(jobs, job_file, STOP_SIGNAL)
     assert jobs.run_job(job_file).load_model()["batch_count"] == 3
+
+
+COMPILED_VALIDATION = """
+model, other = nn.Linear(1, 1), nn.Linear(1, 1)
+nn.init.constant_(model.bias, 0)
+nn.init.constant_(other.bias, 9)
+features = torch.zeros(1)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for _ in trainer.iterate_batches(range(2)):
+        trainer.minimize_loss(model(features).sum())
+    model.eval()
+    with torch.no_grad():
+        {validation}
+    trainer.average_metrics(dict(score=score))
+"""
+SWAPPED_WEIGHTS = """saved = model.bias.clone()
+        model.bias.copy_(other.bias)
+        score = torch.compile(lambda: model(features), backend="eager")()
+        model.bias.copy_(saved)"""
+COMPILED_MODULE = 'model.compile(backend="eager"); score = other(features)'
+EAGER_TEACHER = (
+    'score = other(features) - torch.compile(lambda: model(features), backend="eager")()'
+)
+
+
+@pytest.mark.parametrize(
+    ("validation", "exit_code"),
+    [
+        create_case("swapped_weights", "the pass runs no hook", SWAPPED_WEIGHTS, ExitCode.FAILED),
+        create_case("copy", "the model may have run unseen", COMPILED_MODULE, ExitCode.FAILED),
+        create_case("teacher", "only the teacher runs a hook", EAGER_TEACHER, ExitCode.FINISHED),
+    ],
+)
+def test_compiled_validation_is_judged_by_its_weights(jobs, validation, exit_code):
+    script = COMPILED_VALIDATION.format(validation=validation)
+    settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 5}
+    jobs.run_job(write_job(jobs, script, settings), exit_code)

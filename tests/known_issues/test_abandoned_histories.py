@@ -1,0 +1,104 @@
+"""A host that returns must not revive the steps that a restored backup has abandoned."""
+
+import shutil
+
+import pytest
+from safetensors.numpy import load_file
+
+from ltps.server.store_witness import get_witness_path
+from tests.known_issues.support import create_case, mark_known_issue
+from tests.support.jobs import run_ltps
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, wait_for_exit, write_job
+
+SCRIPT = """
+model = UseCounts(1)
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for step in trainer.iterate_batches(lambda partition, step: step):
+        trainer.minimize_loss(model(0) * float(os.environ["INCREMENT"]))
+        if step % 2:
+            trainer.average_metrics({"score": -abs(model.counts.item() - 3.4)})
+"""
+SETTINGS = SINGLE_WORKER | {"cluster.sites": ["main"], "cluster.server_count": 3}
+
+
+class BackupHosts:
+    """Each host has one server. The first host of a launch has the coordinator and the worker."""
+
+    def __init__(self, jobs, backup_names, settings=None):
+        """Train two steps, and back up the hosts `backup_names`."""
+        self._jobs, self._backup_names = jobs, backup_names
+        self._job_file = write_job(jobs, SCRIPT, SETTINGS | (settings or {}))
+        self.run_hosts("abc", 2)
+        for name in backup_names:
+            shutil.copytree(jobs.directory / name, jobs.directory / "backup" / name)
+
+    def run_hosts(self, names, step_count, *flags, increment=1):
+        """Return the exported weight, to which each step adds `increment`."""
+        overrides = {"job.step_count": step_count}
+        if len(names) < 3:
+            overrides["cluster.stall_timeout_s"] = 25
+        hosts = [
+            self._jobs.start_node(
+                self._job_file,
+                name,
+                *flags,
+                run_coordinator=name == names[0],
+                worker_count=int(name == names[0]),
+                server_count=1,
+                overrides=overrides,
+                environment={"INCREMENT": str(increment)},
+            )
+            for name in names
+        ]
+        for host in hosts:
+            wait_for_exit(host, 180)
+        return hosts[0].load_model()["counts"].item()
+
+    def clear_witnesses(self):
+        for directory in self._jobs.directory.glob("?/hosts/*/server-*"):
+            get_witness_path(directory).unlink(missing_ok=True)
+
+    def restore_backup(self):
+        """Also have the effect of a reboot."""
+        self.clear_witnesses()
+        for name in self._backup_names:
+            shutil.rmtree(self._jobs.directory / name)
+            shutil.copytree(self._jobs.directory / "backup" / name, self._jobs.directory / name)
+
+
+@pytest.mark.parametrize(
+    ("names", "flags"),
+    [
+        create_case("plain_launch", "only --resume starts a branch", "ab", [], strict=False),
+        create_case("replaced_host", "no server is missing", "abd", ["--resume"], strict=False),
+    ],
+)
+def test_returning_host_does_not_replace_the_steps_that_followed_a_backup(jobs, names, flags):
+    hosts = BackupHosts(jobs, "ab")
+    hosts.run_hosts("abc", 6)
+    hosts.restore_backup()
+    assert hosts.run_hosts(names, 4, *flags, increment=100) == 202
+    assert hosts.run_hosts("abc", 8) == 206
+
+
+@mark_known_issue("DIR/best is matched without its branch", strict=False)
+def test_returning_coordinator_does_not_export_an_abandoned_best_checkpoint(jobs):
+    hosts = BackupHosts(jobs, "bc", BEST_SCORE | {"checkpoint.best_threshold": -2})
+    hosts.run_hosts("abc", 4)
+    hosts.restore_backup()
+    assert hosts.run_hosts("bc", 4, "--resume", increment=100) == 2
+    assert hosts.run_hosts("abc", 6) == 2
+
+
+@mark_known_issue("the export does not compare the branches of its stores", strict=False)
+def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs):
+    hosts = BackupHosts(jobs, "ab")
+    hosts.clear_witnesses()
+    hosts.run_hosts("ac", 6, "--resume")
+    hosts.restore_backup()
+    expected = hosts.run_hosts("ab", 4, "--resume", increment=100)
+    for name in "abc":
+        shutil.copytree(jobs.directory / name, jobs.directory / "all" / name)
+    path = jobs.directory / "export.safetensors"
+    run_ltps("export", jobs.directory / "all", path, expected_exit_code=None)
+    assert not path.exists() or load_file(path)["counts"].item() == expected
