@@ -18,4 +18,10 @@ And a spare of another site completed the count; a worker no longer takes the in
 **What remains.** Two replaced hosts get their indexes by arrival: neither has a record, and nothing else tells which partition each can read. No fix was tried; per-host `job.arguments` bind a partition.
 tests/known_issues/test_lost_hosts.py shows it.
 
+A model tester of this fix found two more, for which no fix was tried (tests/known_issues/test_replacement_indexes.py):
+
+- **A regression.** If two hosts are lost and one is replaced, the replacement gets no index until all workers are present. Training stays stopped, without a message, although one absent partition is within the loss limit.
+  With two vacant indexes, it could otherwise take the wrong one.
+- If the coordinator's host is replaced, its worker takes an unused index at once and stores it. If the index's owner arrives after the first generation, or that launch is stopped, the two swap permanently, and every rerun exits with 2.
+
 **Test.** tests/launcher/test_worker_indexes.py.

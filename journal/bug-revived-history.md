@@ -17,6 +17,13 @@ cannot be ordered, and the job exits with 2. Earlier records have an empty list.
 
 **Open.** A launch without `--resume` starts no branch, since nobody has accepted a loss: a newer checkpoint that appears later is still restored. But a backup also resumes without that option, if its logs are
 as old or were moved away, and no witness remains. The returning host's checkpoint then outranks the steps that were delivered since, and the job exits with 6 if that host lacks a part of it.
-No fix was tried. tests/known_issues/test_lost_hosts.py.
+
+A model tester of this fix found three more gaps. No fix was tried for any of the four, for lack of time. tests/known_issues/test_abandoned_histories.py.
+
+| How it showed | Cause |
+|---|---|
+| After a `--resume` with a replacement for the missing host, the old host returned and its step 40 was continued, with exit code 0 | The replacement gets the missing vote, so no server counts as missing and no branch starts |
+| A returning coordinator's host made an abandoned step the best checkpoint and the model. Its logs also gave a false violation of promise 4 | By reading: its `DIR/best` is matched by step and history id, without the branch |
+| `ltps export` of two diverged branches chose the abandoned one, although a launch exits with 2 | `select_run` does not compare the branches |
 
 **Tests.** `test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint` and `test_stores_of_diverged_branches_are_refused`.

@@ -52,3 +52,8 @@ left out, containers are copied before they are read, and `requires_grad` is kep
 - A rollback of a `StatefulDataLoader` with random loader processes reloads the epoch: 631 loads instead of 363 in a job of 320 samples. Otherwise its augmentations would differ.
 
 An edited script also starts an epoch's returned total again, without a warning (`test_inexact_resumes.py`).
+
+**Open**, found by a model tester of the restored variables. Both give wrong weights with the verdict `good`; no fix was tried, for lack of time (`test_inexact_resumes.py`).
+
+- A list or dict that has two names is restored once for each, so later changes through one name miss the other.
+- A set that guards a one-time branch does not count as a flag. It is restored, the branch does not run again, and its hook is missing.

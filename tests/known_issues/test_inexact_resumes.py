@@ -80,7 +80,7 @@ started_stages, weight = set(), 1.0
 with ltps.torch.Trainer(model, optimizer) as trainer:
     for epoch in range(4):
         for batch in trainer.iterate_batches(range(3)):
-            if epoch >= 1 and "late" not in started_stages:
+            if epoch >= 2 and "late" not in started_stages:
                 started_stages.add("late")
                 weight = 0.5
                 model.register_forward_hook(lambda module, inputs, output: 0 * output + 7)
