@@ -18,3 +18,6 @@ They count as waiting now, and their partitions' absence timers stop; without th
 
 **Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. They presumably connect to the old relay before it exits;
 that was not traced, and no fix was tried. tests/known_issues/test_repeated_failures.py.
+
+A model tester showed that the fix of the hang is incomplete if `data.max_partition_absence_s` is at least `cluster.stall_timeout_s`, as by default. The hang timer starts only when a successor is ready,
+and ends 2 T before the stall timeout; a script with 7 s of start-up then made the job exit with 5. No fix was tried, for lack of time. tests/known_issues/test_script_restarts.py.

@@ -17,6 +17,6 @@ A frozen shard makes the worker ask again, and a handover then copies rows inste
 
 **Open.** A periodic checkpoint of the validated step can precede the validation. Its restore then lacks that one renormalization until the rows' next lookup.
 A model that listed the open bugs reproduced it with a stop signal: a row was exported with twice PyTorch's norm. Resumed jobs also lost the renormalization of the validation after their
-last step, which no uninterrupted job did in four runs; that was not traced. Both depend on the checkpoint's timing. No fix was tried, for lack of time. tests/known_issues/test_renormalized_rows.py.
+last step, which no uninterrupted job did in four runs; that was not traced. Both depend on the checkpoint's timing: the test showed it in 2 of 7 runs. No fix was tried, for lack of time. tests/known_issues/test_renormalized_rows.py.
 
 **Tests.** tests/training/test_max_norm.py.

@@ -16,3 +16,6 @@ The second never forgot a signal to one worker, and failed the final validation.
 **Cost.** A validation's mean waits 0.2 s if a child process has ended since the last one, since the signal may have reached that first.
 
 **Test.** `test_validation_that_a_stop_signal_has_truncated_is_repeated` in tests/training/test_selected_means.py.
+
+**Open**, found by a model tester of this fix. With two workers, SIGTERM to one of them and its children in the final validation restarts the script after the last step. The job then exits with 1
+until a rerun. No fix was tried, for lack of time. tests/known_issues/test_script_restarts.py.

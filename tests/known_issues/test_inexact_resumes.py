@@ -75,17 +75,6 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             train_batch(current["scale"], sum(item["scale"] for item in statistics.values()))
             current["scale"] += batch + 0.5
 """
-SET_OF_STAGES = """
-started_stages, weight = set(), 1.0
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(4):
-        for batch in trainer.iterate_batches(range(3)):
-            if epoch >= 2 and "late" not in started_stages:
-                started_stages.add("late")
-                weight = 0.5
-                model.register_forward_hook(lambda module, inputs, output: 0 * output + 7)
-            train_batch(weight, model(torch.zeros(1)).item() == 7)
-"""
 
 
 @pytest.mark.parametrize(
@@ -93,8 +82,26 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     [
         create_case("aliased_list", "each name gets its own copy", ALIASED_LIST),
         create_case("aliased_dict", "each name gets its own copy", ALIASED_DICT),
-        create_case("set_of_stages", "the set is restored without its hook", SET_OF_STAGES),
     ],
 )
 def test_restored_containers_give_the_same_steps(tmp_path, script):
     assert train_script(tmp_path, script, {7: "step_count"}) == train_script(tmp_path, script, {})
+
+
+SET_OF_STAGES = """
+torch.manual_seed(0)
+model, started_stages, weight = nn.Sequential(nn.Linear(1, 1), nn.Tanh()), set(), 1.0
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for epoch in range(4):
+        for x in trainer.iterate_batches(torch.ones(4, 1)):
+            if epoch >= 2 and "late" not in started_stages:
+                started_stages.add("late")
+                weight = 0.5
+                model[1].register_forward_hook(lambda module, inputs, output: 3 * output)
+            trainer.minimize_loss(weight * model(x).sum())
+"""
+
+
+@mark_known_issue("the set is restored without the hook that its branch has registered")
+def test_resume_runs_a_branch_that_a_set_guards(jobs):
+    assert_resume_equals_pytorch(jobs, SET_OF_STAGES, [10])

@@ -30,7 +30,8 @@ def test_slowly_starting_script_that_hangs_before_its_restart_is_evicted_in_time
         .replace("time.sleep(0.02)", "marker.touch(), time.sleep(600)")
         .replace("    marker = ", "    time.sleep(7)\n    marker = ")
     )
-    job_file = jobs.write_job(script, EPOCH_SETTINGS | {"cluster.stall_timeout_s": 30})
+    timeouts = {"cluster.stall_timeout_s": 30, "cluster.failure_timeout_s": 2}
+    job_file = jobs.write_job(script, EPOCH_SETTINGS | timeouts)
     wait_for_exit(jobs.start_job(job_file), 180)
 
 
