@@ -28,10 +28,14 @@ def test_slowly_starting_script_that_hangs_before_its_restart_is_evicted_in_time
     script = (
         LATE_RESTART_SCRIPT.replace("while ", "if ")
         .replace("time.sleep(0.02)", "marker.touch(), time.sleep(600)")
-        .replace("    marker = ", "    time.sleep(7)\n    marker = ")
+        .replace("    marker = ", "    time.sleep(12)\n    marker = ")
     )
-    timeouts = {"cluster.stall_timeout_s": 30, "cluster.failure_timeout_s": 2}
-    job_file = jobs.write_job(script, EPOCH_SETTINGS | timeouts)
+    settings = {
+        "cluster.stall_timeout_s": 30,
+        "cluster.failure_timeout_s": None,
+        "cluster.shard_count": 1,
+    }
+    job_file = jobs.write_job(script, EPOCH_SETTINGS | settings)
     wait_for_exit(jobs.start_job(job_file), 180)
 
 
