@@ -42,7 +42,7 @@ A variable with a complex128 tensor crashed a script without any fault, which an
 
 An independent model tester of restored variables found more such crashes: a tensor from `torch.func`, a deque that a thread refills, and a file name that is not UTF-8 ended
 step 0; a `np.timedelta64` or a long list with a `datetime` kept a stop signal from saving; and a restored tensor lacked `requires_grad`. Values that cannot be encoded are now
-left out, containers are copied before they are read, and `requires_grad` is kept, at no cost (`test_variable_kinds.py`).
+left out, containers are copied before they are read, and `requires_grad` is kept. A rollback no longer writes to an unchanged first value, which may be read-only. None of this has a measured cost (`test_variable_kinds.py`).
 
 **Regressions that stay**, because the earlier bugs trained other steps silently (`tests/known_issues/test_refused_restores.py`).
 

@@ -2,7 +2,12 @@
 
 import pytest
 
-from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
+from tests.support.scripts import (
+    STOP_SIGNAL,
+    assert_equals_pytorch,
+    assert_resume_equals_pytorch,
+    run_with_rollback,
+)
 
 UNSAVED_VALUES = """
 import collections, datetime, threading
@@ -42,6 +47,15 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
             delta.data.add_(0.05 * delta.grad)
             delta.grad.zero_()
 """
+EXPANDED_TENSOR = """
+model, offset = UseCounts(2), torch.zeros(1).expand(2)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for target in trainer.iterate_batches(range(1, 7)):
+        trainer.minimize_loss((model.counts + offset - target).square().sum())
+        offset = offset + 0.1 * target
+        if target == 3 and not (DIRECTORY / "continue").exists():
+            wait_for_fault()
+"""
 
 
 @pytest.mark.parametrize(
@@ -51,3 +65,8 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
 )
 def test_resume_with_unusual_variables_equals_pytorch(jobs, script, interruption):
     assert_resume_equals_pytorch(jobs, script, [interruption])
+
+
+def test_rollback_restores_a_first_value_that_cannot_be_written(jobs):
+    job = run_with_rollback(jobs, EXPANDED_TENSOR, {"checkpoint.interval_s": 3600})
+    assert_equals_pytorch(jobs, job, EXPANDED_TENSOR)

@@ -253,7 +253,8 @@ def _load_value(target: Any, saved: Any, is_nested: bool = False) -> Any:
         if is_nested or (target.shape, target.dtype) != (saved.shape, saved.dtype):
             return _copy_requires_grad(target, saved)
         array: Any = target.data if isinstance(target, Tensor) else target
-        array[...] = saved
+        if _encode_plain(target) != _encode_plain(saved):  # An unchanged one may be read-only.
+            array[...] = saved
     elif isinstance(saved, dict):
         items = {key: _load_value(target.get(key), item, True) for key, item in saved.items()}
         target.clear()
