@@ -105,3 +105,22 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
 @mark_known_issue("the tensors of a restored list lose requires_grad")
 def test_resume_keeps_the_gradients_of_a_list_of_tensors(jobs):
     assert_resume_equals_pytorch(jobs, PERTURBATION_LIST, [6])
+
+
+SET_OF_STAGES = """
+torch.manual_seed(0)
+model, started_stages, weight = nn.Sequential(nn.Linear(1, 1), nn.Tanh()), set(), 1.0
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for epoch in range(4):
+        for x in trainer.iterate_batches(torch.ones(4, 1)):
+            if epoch >= 2 and "late" not in started_stages:
+                started_stages.add("late")
+                weight = 0.5
+                model[1].register_forward_hook(lambda module, inputs, output: 3 * output)
+            trainer.minimize_loss(weight * model(x).sum())
+"""
+
+
+@mark_known_issue("the set is restored without the hook that its branch has registered")
+def test_resume_runs_a_branch_that_a_set_guards(jobs):
+    assert_resume_equals_pytorch(jobs, SET_OF_STAGES, [10])
