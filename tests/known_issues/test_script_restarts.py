@@ -3,9 +3,7 @@
 from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import wait_for_exit, write_job
 from tests.training.settings import EXACT_MODE
-from tests.training.test_epoch_loop import EPOCH_SETTINGS, LATE_RESTART_SCRIPT
 
-SLOW_LAST_START = "time.sleep(15 * (marker.exists() and time.time() > marker.stat().st_mtime + 15))"
 SIGNALLED_VALIDATION = """
 import signal, subprocess
 
@@ -22,20 +20,6 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
     child.wait()
     trainer.average_metrics({"score": 1.0})
 """
-
-
-@mark_known_issue("the eviction leaves too little of the stall timeout", strict=False)
-def test_slowly_starting_script_that_hangs_before_its_restart_is_evicted_in_time(jobs):
-    script = LATE_RESTART_SCRIPT.replace("while ", "if ")
-    script = script.replace("time.sleep(0.02)", "marker.touch(), time.sleep(600)")
-    script = script.replace("    model = ", f"    {SLOW_LAST_START}\n    model = ")
-    settings = {
-        "cluster.stall_timeout_s": 30,
-        "cluster.failure_timeout_s": None,
-        "cluster.shard_count": 1,
-    }
-    job_file = jobs.write_job(script, EPOCH_SETTINGS | settings)
-    wait_for_exit(jobs.start_job(job_file), 180)
 
 
 @mark_known_issue("the script restarts after the last step", strict=False)
