@@ -21,4 +21,4 @@ that was not traced, and no fix was tried. tests/known_issues/test_repeated_fail
 
 A model tester showed that the fix of the hang is incomplete if `data.max_partition_absence_s` is at least `cluster.stall_timeout_s`, as by default. The hang timer starts only when a successor is ready,
 and ends 2 T before the stall timeout; a script with 7 s of start-up then made the job exit with 5. No fix was tried, for lack of time.
-The finder's script still showed it in one rerun. As a test, the same training script and variants with 7-15 s of start-up finished in all 9 runs; the difference was not traced, so there is no expected failure.
+It is a race unless the other scripts restart late. With 1 s in their `finally` blocks, `tests/known_issues/test_hung_restart.py` showed it in 4 of 4 runs. The likely cause is that only one eviction per step restarts the stall timeout (coordinator/job.py).
