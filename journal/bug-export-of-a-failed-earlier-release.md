@@ -13,4 +13,4 @@ Copies of those releases' *stores* without logs are still accepted: those of a j
 equal a preempted job's. Refusing them would refuse every archived checkpoint of those releases, such as the one of `test_format_1_checkpoint_is_an_initial_checkpoint`. Stores that are still in their `--data-directory`
 are now judged by the logs of the output directory that `owners/` names (`test_data_directory_of_a_failed_job_of_release_0_2_starts_no_job`).
 
-**Test.** `test_export_of_a_failed_job_of_release_0_2_starts_no_job` in tests/launcher/test_releases.py.
+**Test.** `test_export_of_a_failed_job_of_release_0_2_starts_no_job` in tests/launcher/test_releases.py. The copied stores have an expected failure in tests/known_issues/test_earlier_releases.py.

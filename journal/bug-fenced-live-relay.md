@@ -10,4 +10,6 @@ The seed's lost aggregator now causes a rollback, but a drain has the same effec
 
 **Fix.** A server forgets the list once it is no route of the relay's site and none of its hops has that sender.
 
+**Cost.** None is known; it was not measured.
+
 **Test.** `test_relay_can_return_to_a_server_that_knew_only_its_evicted_workers` in tests/simulation/test_eviction_stalls.py.

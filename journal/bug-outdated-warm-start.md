@@ -18,4 +18,4 @@ another leader was refused. A second model tester found that.
 **Cost.** Each host reads its whole file at the start. A copy of `best` without its directory is still accepted.
 
 **Test.** `test_warm_start_uses_no_outdated_best_checkpoint` in tests/launcher/test_result_checks.py, and the
-last two tests of tests/known_issues/test_undetected_input_change.py.
+last two tests of tests/launcher/test_changed_inputs.py.

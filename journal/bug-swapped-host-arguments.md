@@ -15,4 +15,4 @@ arrival, so an unchanged command would be refused.
 **Cost.** One restart of those workers. A later worker waits until a partition of its arguments is unread.
 
 **Test.** `test_hosts_that_swap_their_arguments_train_each_sample_once_or_are_refused` in
-tests/known_issues/test_undetected_input_change.py.
+tests/launcher/test_changed_inputs.py.

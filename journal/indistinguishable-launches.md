@@ -18,12 +18,15 @@ only in a word that the user chose.
 | Compare start times | Rejected: hosts start in any order, and a scheduler can start the stale one last |
 | A run name in the job file | Not built: the night in `job.arguments`, or a secret per night, has that effect already |
 
+Its expected failure is in tests/known_issues/test_unchecked_result.py.
+
 ## Servers beyond `cluster.server_count`, after the loss of every record of them
 
 The first host has all expected servers and an empty disk, and the others have not started. That is exactly a first launch, and the other hosts can be late by any time. Only
 a wait in every first launch would find them. Their stores are not changed: they are refused as another run's, and the new run trains the same model from step 0.
 
 A witness in the first host's memory was considered. It would show that a run has existed at that path, but so does a night that was deleted in order to train it again, and a replaced machine has none.
+The expected failure is in tests/known_issues/test_unawaited_servers.py.
 
 ## A shorter wait for a missing store
 
