@@ -78,7 +78,7 @@ The same review, of `git diff 286d466 25841bf -- tests benchmarks docs README.md
 | Tests that left known_issues | Same assertions. The changed labels no longer permit a warning; the 0.3.0 logs gained a negative case. The leaderless xfail now loses a host, and its original passes |
 
 **Wall-clock limits.** Three tests had to start a job within `cluster.stall_timeout_s` = 10 s: the host without a result, and two of
-test_etcd_records. They have 30 s, with the same assertions; I saw none of them fail. test_false_violations, test_ended_partitions and
+test_etcd_records. 2adf357 gave them 30 s, although none had failed; that is [undone](#the-commits-up-to-3f7ae2d). test_false_violations, test_ended_partitions and
 test_leaderless_exits passed at a load of 45-110 on 20 cores, the second four times and the others once.
 
 | Promise that got weaker | Where |
@@ -95,3 +95,19 @@ test_leaderless_exits passed at a load of 45-110 on 20 cores, the second four ti
 | Newly refused: `torch.jit.script` of a converted table, a best metric of other weights, a LambdaLR method's changed variable, a curriculum in a global variable | CHANGELOG.md |
 
 guarantees.md only lost exceptions. A restore may lose one validation's `max_norm` renormalization (xfail in test_renormalized_rows.py).
+
+## The commits up to 3f7ae2d
+
+Another model, which wrote none of these changes, read every removed or changed line of tests/ in `25841bf..3f7ae2d`, commit by commit from 03c2386 on,
+and those of the audits above, 8789884 and 2adf357. No line of `ltps verify`, the simulator's oracles, tests/promises or the benchmarks changed in `03c2386..3f7ae2d`.
+
+| Change | Verdict |
+|---|---|
+| `cluster.stall_timeout_s` from 10 to 30 s in the three tests of test_etcd_records and in `test_host_that_never_receives_the_result...` (2adf357) | Loosened without a failure. Restored to 10 s. All four tests passed in each of five runs, at a load of 33-85 on 20 cores |
+| The two `during_a_wait` tests, the refused order and test_script_variables (2adf357) | Stricter: every earlier case remains, with its timing and assertions |
+| test_late_batches_at_job_end, test_parity, test_link_churn, test_eviction_stalls, test_even_data (8789884) | Stricter: more cases, more records, or one duplicate order fewer. The limit of 900 ms is unchanged |
+| A converted table's jagged ids (96ddc7b) | It expected a refusal, and now compares the values with the unconverted table's |
+| test_repeated_rollbacks.py was deleted (eec246c) | A duplicate: test_repeated_failures.py has an xfail with the same fault and assertion |
+| The xfail of a hung script's late eviction was retimed three times and removed (a92b9e5) | It had never failed. test_hung_restart.py replaces it with the finder's script, and also checks the weights |
+| The xfail of a set that guards a branch moved to real processes (89ed38c, ed6c9d3) | As strict: it compares with PyTorch |
+| `ltps report --check` reads `ltps_failure` (dd1f34a) | Stricter |

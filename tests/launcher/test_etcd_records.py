@@ -10,8 +10,8 @@ from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
 from tests.support.etcd import EtcdCluster
 
-SHORT_TIMEOUT = {"cluster.stall_timeout_s": 30}
-"""A blocked launch waits this long for the stores in etcd's record. Others must start within it."""
+SHORT_TIMEOUT = {"cluster.stall_timeout_s": 10}
+"""A blocked launch waits this long for the stores that etcd's record names."""
 
 
 @pytest.fixture

@@ -108,7 +108,7 @@ def test_script_may_end_its_process_with_exit_code_0(jobs):
 
 
 def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_0(jobs):
-    settings = {"job.step_count": 2, "cluster.stall_timeout_s": 30}  # It also limits the start-up.
+    settings = {"job.step_count": 2, "cluster.stall_timeout_s": 10}
     job_file = jobs.write_job(create_script(epilogue=EPILOGUE), settings)
     marker_path = jobs.directory / "fail"
     roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
