@@ -53,8 +53,4 @@ left out, containers are copied before they are read, and `requires_grad` is kep
 
 An edited script also starts an epoch's returned total again, without a warning (`test_inexact_resumes.py`).
 
-**Open**, found by a model tester of the restored variables. There was no time for more than the one attempt below (`test_inexact_resumes.py`).
-
-- A list, dict or tensor that has two names is restored once for each, so later changes through one name miss the other. The weights are wrong, and the verdict is `good`.
-- A set that guards a one-time branch is restored, so the branch does not run again and its hook is missing. The weights are wrong; 286d466 was exact. Adding `set` to `_GUARD_TYPES` did not change the result.
-- The tensors of a replaced list lose `requires_grad`, since only the list itself is examined. The resumed script raises where it reads their `grad`.
+Three more regressions are in [bug-restored-aliases.md](bug-restored-aliases.md).

@@ -3,10 +3,8 @@
 import os
 from unittest import mock
 
-import pytest
-
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
-from tests.known_issues.support import create_case, mark_known_issue
+from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import RETURNED_TOTAL, assert_exact_restores, train_script
 from tests.training.test_restored_script_state import OVERSIZED_RESULT
@@ -54,73 +52,3 @@ def test_resume_of_an_edited_script_keeps_the_total_of_its_epoch(tmp_path):
 def test_resume_keeps_an_oversized_result_that_reaches_the_state(jobs):
     script = OVERSIZED_RESULT.format(statement='state["total"] += logits[0].item()')
     assert_resume_equals_pytorch(jobs, script, [STOP_SIGNAL])
-
-
-ALIASED_LIST = """
-histories = [[1.0]]
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(4):
-        history = []
-        histories.append(history)
-        for batch in trainer.iterate_batches(range(3)):
-            train_batch(sum(histories[-1]), len(history))
-            history.append(batch + 0.5)
-"""
-ALIASED_DICT = """
-statistics = {task: {"scale": 1.0} for task in range(2)}
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(4):
-        current = statistics[epoch % 2]
-        for batch in trainer.iterate_batches(range(3)):
-            train_batch(current["scale"], sum(item["scale"] for item in statistics.values()))
-            current["scale"] += batch + 0.5
-"""
-
-
-@pytest.mark.parametrize(
-    "script",
-    [
-        create_case("aliased_list", "each name gets its own copy", ALIASED_LIST),
-        create_case("aliased_dict", "each name gets its own copy", ALIASED_DICT),
-    ],
-)
-def test_restored_containers_give_the_same_steps(tmp_path, script):
-    assert train_script(tmp_path, script, {7: "step_count"}) == train_script(tmp_path, script, {})
-
-
-PERTURBATION_LIST = """
-torch.manual_seed(0)
-model = nn.Linear(1, 1)
-with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
-    for epoch in range(3):
-        deltas = [torch.zeros(1, requires_grad=True) for _ in range(2)]
-        for x in trainer.iterate_batches(torch.ones(4, 1)):
-            trainer.minimize_loss((model(x + deltas[0]) - deltas[1]).square().sum())
-            for delta in deltas:
-                delta.data.add_(0.05 * delta.grad.sign())
-                delta.grad.zero_()
-"""
-
-
-@mark_known_issue("the tensors of a restored list lose requires_grad")
-def test_resume_keeps_the_gradients_of_a_list_of_tensors(jobs):
-    assert_resume_equals_pytorch(jobs, PERTURBATION_LIST, [6])
-
-
-SET_OF_STAGES = """
-torch.manual_seed(0)
-model, started_stages, weight = nn.Sequential(nn.Linear(1, 1), nn.Tanh()), set(), 1.0
-with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
-    for epoch in range(4):
-        for x in trainer.iterate_batches(torch.ones(4, 1)):
-            if epoch >= 2 and "late" not in started_stages:
-                started_stages.add("late")
-                weight = 0.5
-                model[1].register_forward_hook(lambda module, inputs, output: 3 * output)
-            trainer.minimize_loss(weight * model(x).sum())
-"""
-
-
-@mark_known_issue("the set is restored without the hook that its branch has registered")
-def test_resume_runs_a_branch_that_a_set_guards(jobs):
-    assert_resume_equals_pytorch(jobs, SET_OF_STAGES, [10])

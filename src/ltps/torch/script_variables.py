@@ -111,6 +111,7 @@ class VariableMonitor:
         self._values = VariableValues(self._model)
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
+        self._alias_names: set[str] = set()
         self._is_at_loop_end = False
         self._loop_sites: tuple[tuple[int, str], ...] = ()
         self._buffer_ids: set[int] = set()
@@ -138,6 +139,9 @@ class VariableMonitor:
             parameter_storages.update(item.untyped_storage() for item in dense)
             self._settings = ModelSettings(self._model)
             self.observe_values()
+        self._find_slots()
+        self._values.begin_loop(self._slots)
+        self._slots = {}
 
     def describe_other_loop(self) -> str | None:
         """Return how the open loop differs from the one that an unchanged script had run."""
@@ -235,7 +239,10 @@ class VariableMonitor:
         for name, (expected, actual) in list(self._pending_differences.items()):
             is_assigned = values.get(name, actual) != actual
             is_cumulative = self._variables[name].store is not Store.ASSIGNMENT
-            if is_cumulative or (self._push_count > 1 and not is_assigned):
+            if self._values.is_rebuilt_collection(name, self._slots):  # Its branch has run again.
+                is_assigned, is_cumulative = True, False
+            is_due = self._push_count > 1 or name in self._alias_names
+            if is_cumulative or (is_due and not is_assigned):
                 differences[name] = f"{name} was {actual} instead of {expected}"
             if is_assigned or name in differences:
                 del self._pending_differences[name]
@@ -257,6 +264,12 @@ class VariableMonitor:
         return generate_frames(self.outermost_code)
 
     def _read_values(self) -> dict[str, str]:
+        values = self._find_slots()
+        self._saved_values = self._values.save_values(self._slots, self._loop_count)
+        return self._describe_slots(()) | values
+
+    def _find_slots(self) -> dict[str, str]:
+        """Set `_slots`, and return a description of each variable that the loops assign."""
         values: dict[str, str] = {}
         has_objects, self._slots = False, {}
         for frame, line in self.generate_frames():
@@ -284,11 +297,12 @@ class VariableMonitor:
                 self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
             for name, owner, keys in item.inputs:
                 self._add_slot(name, Slot(owner, lambda _: None, name), keys)
-        self._saved_values = self._values.save_values(self._slots, self._loop_count)
-        return self._describe_slots(()) | values
+        return values
 
     def _describe_slots(self, other_names: Collection[str]) -> dict[str, str]:
-        descriptions = self._values.describe_values(self._slots, self._saved_values, other_names)
+        descriptions = self._values.describe_aliases(self._slots, other_names)
+        self._alias_names.update(descriptions)
+        descriptions |= self._values.describe_values(self._slots, self._saved_values, other_names)
         for name in descriptions:
             self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
         return descriptions

@@ -15,14 +15,18 @@ import torch
 from torch import Tensor, nn
 
 from ltps.torch.iteration_results import ClockReadings, is_plain_tensor
+from ltps.torch.script_objects import is_library
 from ltps.torch.serialization import decode_value, encode_value, get_tensor_bytes
+from ltps.torch.value_loading import ValueLoader, get_owner_id, is_equal_value, list_parts
 
 _MAX_VALUE_BYTES = 1 << 16
 _MAX_WEIGHT_COPY_BYTES = 1 << 22
 _MAX_TOTAL_BYTES = 1 << 23
 _ITEM_BYTES = 64
 """What each item of a container counts as, which bounds the time of a comparison."""
-_GUARD_TYPES = (int, np.integer, np.bool_, str, type(None))
+_FLAG_TYPES = (bool, np.bool_, str, type(None))
+_GUARD_TYPES = (int, np.integer, *_FLAG_TYPES)
+_HOOK_NAMES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
 _CONTAINER_TYPES = (list, tuple, set, deque, dict)
 
 
@@ -40,7 +44,7 @@ class SavedValues:
     """Of the slots that have changed since they were first seen. Part of the checkpoint format."""
 
     values: dict[str, tuple[bytes, bool]] = dataclasses.field(default_factory=dict)
-    """The encoded value, and whether it is another object than the first."""
+    """The encoded value, and whether the script assigns it instead of changing it in place."""
     unsaved: dict[str, tuple[str, str | None]] = dataclasses.field(default_factory=dict)
     """The group and the type of each other value; no type if it has changed within a loop."""
 
@@ -59,8 +63,20 @@ class _History:
     key: object
     """With `loop_count` and `data`, as of the latest comparison."""
     data: bytes | None
-    is_replaced: bool = False
+    first_parts: list[Any]
+    """The result of `list_parts` when `first_value` was first seen."""
+    loop_value: Any
+    """As of the start of the loop. A resumed script has built it again, with its aliases."""
+    latest: tuple[Any, object]
+    """The value, if it is plain, and its key, as of the latest comparison or start of a loop."""
+    is_assigned_in_loop: bool = False
+    is_changed_in_place: bool = False
     has_changed_in_loop: bool = False
+
+    def record_object(self, value: Any, key: object) -> None:
+        self.is_changed_in_place |= value is self.latest[0] and key != self.latest[1]
+        is_plain = self.weight_checksum or not isinstance(key, _Identity)
+        self.latest = value if is_plain else ..., key
 
 
 class _NotPlainError(Exception):
@@ -72,19 +88,32 @@ class VariableValues:
         self._model = model
         self._histories: dict[str, _History] = {}
         self._clocks = ClockReadings()
+        self._skipped_collections: dict[str, Any] = {}
+        self._hooks = [vars(module)[name] for module in model.modules() for name in _HOOK_NAMES]
+
+    def begin_loop(self, slots: dict[str, Slot]) -> None:
+        for name in slots.keys() & self._histories.keys():
+            value, history = slots[name].value, self._histories[name]
+            history.record_object(value, self._compute_key(value))
+            history.loop_value = history.latest[0]
 
     def save_values(self, slots: dict[str, Slot], loop_count: int) -> SavedValues:
         saved, byte_count = SavedValues(), 0
         for name, (value, _, group, _) in slots.items():
             history = self._update_history(name, value, loop_count)
-            if history.key == history.first_key and not history.weight_checksum:
+            is_rebuilt = history.is_changed_in_place and value is not history.first_value
+            if history.key == history.first_key and not (history.weight_checksum or is_rebuilt):
                 continue
             if history.data and (byte_count := byte_count + len(history.data)) <= _MAX_TOTAL_BYTES:
-                saved.values[name] = history.data, history.is_replaced
+                is_reused = is_rebuilt or value is history.first_value
+                saved.values[name] = history.data, history.is_assigned_in_loop or not is_reused
             elif history.has_changed_in_loop or history.data or history.weight_checksum:
                 saved.unsaved[name] = group, None
             elif type(value).__name__ != _get_type_name(history.first_key):
                 saved.unsaved[name] = group, type(value).__name__
+        hooks = (hook for hooks in self._hooks if hooks for hook in hooks.values())
+        if count := sum(not is_library(getattr(hook, "__module__", "") or "") for hook in hooks):
+            saved.unsaved["the model's hooks"] = "", f"{count} hooks"  # Any value may guard them.
         return saved
 
     def restore_values(
@@ -92,30 +121,74 @@ class VariableValues:
     ) -> None:
         """Skip each group that has a differing guard, or a differing value which `saved` lacks.
 
-        A guard is a flag or a key other than `counters`. Its branch may have effects beyond the
-        slots, such as a hook or a refilled buffer, and must run again.
+        The branch of a guard may have effects beyond the slots, such as a hook or a refilled
+        buffer, and must run again. `counters` are the slots that change cumulatively.
         """
         own = self.save_values(slots, loop_count)
         own_unsaved = {name: own.unsaved[name] for name in own.unsaved.keys() - saved.values.keys()}
         differences = saved.unsaved.items() ^ own_unsaved.items()
         unknown = [item for item in saved.unsaved.values() if item[1] is None]
         skipped_groups = {group for group, _ in (*unknown, *(item for _, item in differences))}
+        loads = []
         for name, slot in slots.items():
             history = self._histories[name]
-            data, _ = saved.values.get(name, (history.first_data, False))
-            is_different = data != history.data and not (name in counters or slot.is_result)
-            if data and is_different and isinstance(decode_value(data), _GUARD_TYPES):
+            data, is_assigned = saved.values.get(name, (history.first_data, False))
+            if data is None or (name not in saved.values and history.weight_checksum):
+                continue  # In the second case, an earlier release has written the checkpoint.
+            value = decode_value(data)
+            if data != history.data and not slot.is_result and _is_guard(value, name in counters):
                 skipped_groups.add(slot.group)
-        for name, (value, assign, group, _) in slots.items():
-            history = self._histories[name]
-            data, is_replaced = saved.values.get(name, (history.first_data, False))
-            if group in skipped_groups or data is None or data == history.data:
+            target = history.loop_value if name in saved.values else history.first_value
+            loads.append((is_assigned, name in saved.values, name, target, value))
+        self._skipped_collections = {
+            name: value
+            for *_, name, _, value in loads
+            if slots[name].group in skipped_groups and isinstance(value, list | set | dict)
+        }
+        # Of two slots that have one object but different saved values, the first keeps the object.
+        loads = sorted(item for item in loads if slots[item[2]].group not in skipped_groups)
+        loader = ValueLoader(
+            part
+            for is_assigned, _, name, target, _ in loads
+            if not is_assigned
+            for part in (target, *self._histories[name].first_parts)
+        )
+        for is_assigned, _, name, target, value in loads:
+            slot, history = slots[name], self._histories[name]
+            if is_assigned or is_equal_value(slot.value, value):
+                target = slot.value
+            if (result := loader.load_value(target, value, is_assigned)) is not slot.value:
+                slot.assign(result)
+                history.latest = result, self._compute_key(result)
+
+    def is_rebuilt_collection(self, name: str, slots: dict[str, Slot]) -> bool:
+        """Return whether it has the value that the latest restore has skipped."""
+        saved = self._skipped_collections.get(name)
+        return saved is not None and name in slots and is_equal_value(slots[name].value, saved)
+
+    def describe_aliases(
+        self, slots: dict[str, Slot], other_names: Collection[str]
+    ) -> dict[str, str]:
+        """Name each slot that changes in place and is part of another, and the pairs `other_names`.
+
+        A restore separates the two if the script assigns the first within its loop.
+        """
+        descriptions, owner_ids = {}, dict[str, set[int]]()
+        histories = {name: self._histories[name] for name in slots if self._histories[name].data}
+        for name, history in histories.items():
+            prefix = f"memory of {name} and "
+            history.is_changed_in_place |= any(item.startswith(prefix) for item in other_names)
+            if not history.is_changed_in_place or slots[name].is_result:
                 continue
-            if name not in saved.values and history.weight_checksum:
-                continue  # An earlier release has written the checkpoint.
-            target = None if is_replaced else history.first_value
-            if (result := _load_value(target, decode_value(data))) is not value:
-                assign(_copy_requires_grad(value, result))
+            owner_ids = owner_ids or {
+                other: set(map(get_owner_id, list_parts(slots[other].value))) for other in histories
+            }
+            for other in owner_ids.keys() - {name}:
+                if get_owner_id(slots[name].value) in owner_ids[other]:
+                    descriptions[prefix + other] = "shared"
+                elif prefix + other in other_names:
+                    descriptions[prefix + other] = "separate"
+        return descriptions
 
     def describe_values(
         self, slots: dict[str, Slot], saved: SavedValues, other_names: Collection[str]
@@ -145,7 +218,8 @@ class VariableValues:
             checksum = _describe_data(data) if is_copy and data else None
             data = data if data and len(data) <= _MAX_WEIGHT_COPY_BYTES else None
             first_value = value if data else ...
-            history = _History(first_value, data, key, checksum, loop_count, key, data)
+            objects = list_parts(first_value), first_value, (first_value, key)
+            history = _History(first_value, data, key, checksum, loop_count, key, data, *objects)
             self._histories[name] = history
         elif key != history.key:
             is_opaque = isinstance(key, _Identity)
@@ -153,7 +227,8 @@ class VariableValues:
             history.data = None if is_opaque else _encode_plain(value)
             if is_opaque and history.weight_checksum and history.first_data:
                 history.data = _encode_plain(value)
-        history.is_replaced |= value is not history.first_value
+        history.is_assigned_in_loop |= value is not history.latest[0]
+        history.record_object(value, key)
         history.key, history.loop_count = key, loop_count
         return history
 
@@ -236,35 +311,12 @@ def _describe_data(data: bytes) -> str:
     return f"a value with checksum {zlib.crc32(data):08x}"
 
 
-def _copy_requires_grad(original: Any, saved: Any) -> Any:
-    """Return `saved`, which replaces `original`, whose `grad` the script may read."""
-    is_tracked = isinstance(original, Tensor) and original.requires_grad and original.is_leaf
-    if is_tracked and isinstance(saved, Tensor) and saved.dtype == original.dtype:
-        saved.requires_grad_()
-    return saved
-
-
-def _load_value(target: Any, saved: Any, is_nested: bool = False) -> Any:
-    """Load `saved` into `target` if possible, since other variables may refer to that."""
-    if type(target) is not type(saved):
-        return saved
-    if isinstance(saved, Tensor | np.ndarray):
-        # A container's item may have been replaced by a view of the data.
-        if is_nested or (target.shape, target.dtype) != (saved.shape, saved.dtype):
-            return _copy_requires_grad(target, saved)
-        array: Any = target.data if isinstance(target, Tensor) else target
-        if _encode_plain(target) != _encode_plain(saved):  # An unchanged one may be read-only.
-            array[...] = saved
-    elif isinstance(saved, dict):
-        items = {key: _load_value(target.get(key), item, True) for key, item in saved.items()}
-        target.clear()
-        for key, item in items.items():
-            target[key] = item
-    elif isinstance(saved, list) and len(saved) == len(target):
-        target[:] = [_load_value(*pair, True) for pair in zip(target, saved, strict=True)]
-    elif isinstance(saved, list | deque | set):
-        target.clear()
-        (target.update if isinstance(saved, set) else target.extend)(saved)
-    else:
-        return saved
-    return target
+def _is_guard(value: Any, is_counter: bool) -> bool:
+    """Return whether it is a flag, a key, or a collection of those, rather than a quantity."""
+    if isinstance(value, set):
+        return True
+    if not isinstance(value, _CONTAINER_TYPES):
+        return isinstance(value, _GUARD_TYPES) and not is_counter
+    items = value.values() if isinstance(value, dict) else value
+    types = _GUARD_TYPES if isinstance(value, tuple) and not is_counter else _FLAG_TYPES
+    return bool(items) and all(isinstance(item, types) for item in items)
