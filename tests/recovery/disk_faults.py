@@ -4,6 +4,7 @@ Each is active while the file of its name exists in $DISK_FAULT_DIRECTORY:
 - read_error: the next read of a part fails, and removes the file.
 - corrupt_write: the next shard part is damaged after its checksum is computed, likewise once.
 - hang: every write blocks.
+- hang_shard: likewise, from the next shard part on.
 - no_directory_sync: fsync of a directory is not implemented.
 """
 
@@ -39,7 +40,8 @@ def read_range_with_faults(self, path, offset, length):
 
 
 def rename_file_with_faults(self, source, destination):
-    while get_fault_path("hang").exists():
+    names = ["hang", "hang_shard"] if destination.name.startswith("shard-") else ["hang"]
+    while any(get_fault_path(name).exists() for name in names):
         time.sleep(0.1)
     if destination.name.startswith("shard-") and consume_fault("corrupt_write"):
         source.write_bytes(bytes(source.stat().st_size))

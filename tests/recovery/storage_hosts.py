@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+from pathlib import Path
 
 from tests.recovery import disk_faults
 from tests.recovery.support import EXACT, wait_for_next_checkpoint, write_job
@@ -26,6 +27,10 @@ class StorageHosts:
     def get_fault_path(self, name, fault):
         (directory := self._jobs.directory / f"faults-{name}").mkdir(exist_ok=True)
         return directory / fault
+
+    def get_server_host(self, node):
+        directory = Path(self.job.get_process(node)["data_directory"])
+        return directory.relative_to(self._jobs.directory).parts[0]
 
     def start_hosts(self, names=None, *flags, **options):
         for name in names or self._server_counts:

@@ -65,7 +65,7 @@ def assert_no_saved_step_lost(job: Job) -> None:
     job.verify_logs()
 
 
-def assert_states_match_reference(job: Job) -> None:
+def assert_states_match_reference(job: Job, shard_count: int = SHARD_COUNT) -> None:
     """Compare each stored and restored shard of an EXACT job with a single-process run."""
     actual = [
         (record["step"], int(record["part"].removeprefix("shard-")), record["checksum"])
@@ -78,7 +78,7 @@ def assert_states_match_reference(job: Job) -> None:
         if record["checksum"]
     ]
     steps = {step for step, _, _ in actual}
-    expected = workload.compute_reference_checksums(steps, WORKER_COUNT, SHARD_COUNT)
+    expected = workload.compute_reference_checksums(steps, WORKER_COUNT, shard_count)
     assert [entry for entry in actual if entry[2] != expected[entry[:2]]] == []
     assert_no_saved_step_lost(job)
 

@@ -85,6 +85,34 @@ def test_checkpoints_avoid_the_hung_disk_of_a_server_without_a_shard(jobs):
     assert_states_match_reference(job)
 
 
+def test_only_shard_leaves_a_hung_disk(jobs):
+    settings = {"cluster.shard_count": 1, "cluster.stall_timeout_s": 60}
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)
+    job = hosts.start_training()
+    owner = job.read_events("step_closed", hop="shard")[-1]["node"]
+    path = hosts.get_fault_path(hosts.get_server_host(owner), "hang")
+    path.touch()
+    detection = job.wait_for_event("slow_server_detected", timeout_s=90)
+    wait_for_next_checkpoint(job)
+    path.unlink()
+    stop_job(job)
+    assert (detection["name"], detection["cause"]) == (owner, "disk")
+    assert len(job.read_events("generation_started")) == 1
+    assert_states_match_reference(job, shard_count=1)
+
+
+def test_last_steps_are_computed_again_without_a_hung_disk(jobs):
+    settings = {"job.step_count": 5, "checkpoint.interval_s": 3600, "cluster.stall_timeout_s": 60}
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)
+    (path := hosts.get_fault_path("c", "hang_shard")).touch()
+    job = hosts.start_hosts()
+    saved = job.wait_for_event("checkpoint_saved", timeout_s=120)
+    path.unlink()
+    job.wait_for_exit()
+    assert (saved["generation"], saved["step"]) == (2, 5)
+    assert_states_match_reference(job)
+
+
 def test_drain_that_would_leave_one_server_fails(jobs):
     hosts = StorageHosts(jobs, {"a": 1, "b": 2})
     job = hosts.start_training()

@@ -22,6 +22,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.drains import DrainTracker
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
 from ltps.coordinator.generation import RunningGeneration
+from ltps.coordinator.hung_disks import handle_hung_disks
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
@@ -174,6 +175,7 @@ class JobController:
             case WorkerExited():
                 self._membership.exited_workers.add(message.peer_id)
             case messages.StoresUpdated():
+                member.store_activity_time = self._clock.now
                 self._catalog.handle_reply(member, message)
             case messages.PartLoaded() if message.generation == self._catalog.generation:
                 if self._failed_attempt_count < _MAX_PROGRESSING_ATTEMPT_COUNT:
@@ -216,7 +218,7 @@ class JobController:
             case messages.LocateCheckpoint():
                 self._locator.requests[member] = message
             case TransferProgressed():
-                self._transfer_time = self._clock.now
+                self._transfer_time = member.store_activity_time = self._clock.now
             case messages.StopRequested():
                 self.request_stop(message.outcome, message.should_save)
             case messages.ScriptsEnded():
@@ -278,6 +280,7 @@ class JobController:
         failure = self._generation.find_failure() if self._generation else None
         if self._generation and not (failure or self._stop):
             failure = self._generation.find_worker_failure()
+            failure = failure or handle_hung_disks(self.cluster, self._generation)
             if self._checkpoints and self._checkpoints.has_saved_final_step():
                 failure = failure or self._generation.find_returned_scripts()
         failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)

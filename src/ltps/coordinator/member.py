@@ -52,6 +52,8 @@ class Member:
     """False for a server that is leaving or has a slow disk, if enough others remain."""
     has_hung_store: bool = False
     """Whether an update of its stores has timed out. Its replicas and copies are then replaced."""
+    store_activity_time: float = -math.inf
+    """When its stores last replied to an update, or reported new bytes of a part."""
     stores: list[messages.StoreReport] = field(default_factory=list)
     corrupt_replicas: set[tuple[CheckpointId, str, str]] = field(default_factory=set)
 
