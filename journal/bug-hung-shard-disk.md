@@ -1,0 +1,17 @@
+# A hung disk under a shard ended all checkpoints
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** The disk of a host with 3 of 7 servers hung. Training continued, but saved nothing again, and exited with 5 at step 839 with
+the checkpoint of step 43. The same happened with a single shard, and after a hang in the last checkpoint interval.
+
+**Cause.** A shard's part is written by its own server. Only the slow-server detector moved a shard off a disk. It compares servers,
+excludes at most a quarter of them, and does not run after the last step.
+
+**Fix.** A store that neither replies nor writes for a third of `cluster.stall_timeout_s` loses its shards, whatever the other servers do,
+provided that a majority of the stores replies. After the last step, the job rolls back and computes those steps again on other servers.
+
+**Cost.** A single `fsync` that takes longer than that, 100 s by default, moves the shard, or at the end repeats one checkpoint interval.
+A stop signal during the hang still keeps only the previous checkpoint, and says so.
+
+**Tests.** `test_only_shard_leaves_a_hung_disk` and `test_last_steps_are_computed_again_without_a_hung_disk` in tests/recovery/test_replica_hosts.py.
