@@ -7,8 +7,6 @@ from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import (
     BEST_SCORE,
     SINGLE_WORKER,
-    STOP_SIGNAL,
-    run_until_interruption,
     write_job,
 )
 
@@ -27,23 +25,6 @@ def test_metric_of_a_copy_that_runs_beside_the_model_passes_no_threshold(jobs):
     settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 5}
     job = jobs.run_job(write_job(jobs, script, settings), None)
     assert job.process.returncode == ExitCode.FAILED
-
-
-@mark_known_issue("no checkpoint can follow the one that a stop has saved at job.step_count")
-def test_rerun_exports_the_buffers_of_the_repeated_last_iteration(jobs):
-    script = """
-    model = UseCounts(1)
-    model.register_buffer("batch_count", torch.zeros(()))
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for index in trainer.iterate_batches(range(9)):
-            trainer.minimize_loss(model(0))
-            if index == 2:
-                wait_for_stop_signal()
-            model.batch_count += 1
-    """
-    job_file = write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 3})
-    run_until_interruption(jobs, job_file, STOP_SIGNAL)
-    assert jobs.run_job(job_file).load_model()["batch_count"] == 3
 
 
 COMPILED_VALIDATION = """

@@ -1,8 +1,12 @@
 """Only a mean of all validating workers, for the model's own weights, selects a checkpoint."""
 
+import shutil
+
 import pytest
+from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
+from tests.support.jobs import run_ltps
 from tests.support.scripts import (
     BEST_SCORE,
     SINGLE_WORKER,
@@ -272,3 +276,45 @@ def test_signal_that_does_not_stop_the_job_repeats_the_validation(jobs):
     job = jobs.run_job(write_job(jobs, script, SETTINGS | SINGLE_WORKER))
     (event,) = job.read_events("metrics", source="evaluation")
     assert (event["values"], job.load_model()["counts"]) == ({"score": 2}, 3)
+
+
+def test_rerun_exports_the_buffers_of_the_repeated_last_iteration(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("batch_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            if index == 2:
+                wait_for_stop_signal()
+            model.batch_count += 1
+    """
+    job_file = write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 3})
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    assert jobs.run_job(job_file).load_model()["batch_count"] == 3
+
+
+@pytest.mark.parametrize(("score", "best_step"), [("9 - index", 1), ("index", 3)])
+def test_buffers_of_the_repeated_last_iteration_inherit_its_passed_threshold(
+    jobs, score, best_step
+):
+    script = f"""
+    model = UseCounts(1)
+    model.register_buffer("batch_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+        for index in trainer.iterate_batches(range(9)):
+            trainer.minimize_loss(model(0))
+            trainer.average_metrics(dict(score={score}))
+            if index == 2:
+                wait_for_stop_signal()
+            model.batch_count += 1
+    """
+    job_file = write_job(jobs, script, SETTINGS | {"job.step_count": 3})
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    shutil.rmtree(jobs.directory / "output/best")  # The launcher has to download it.
+    job = jobs.start_node(job_file, "output", run_coordinator=True, worker_count=2, server_count=2)
+    job.wait_for_exit()
+    assert (job.load_model()["counts"], job.load_model()["batch_count"]) == (6, 3)
+    assert load_file(job.output_directory / "best/model.safetensors")["counts"] == 2 * best_step
+    run_ltps("report", job.output_directory, "--check")
+    run_ltps("verify", job.output_directory)

@@ -35,7 +35,7 @@ class BestChanged(Message, frozen=True):
     score: Score
     history_id: str
     is_abandoned: bool = False
-    """Whether a restore has preceded it, so that another checkpoint may have the same step."""
+    """Whether a later generation may have saved another checkpoint of the same step."""
     checkpoint_id: CheckpointId | None = None
     is_outdated: bool = False
     """See BestRecord."""

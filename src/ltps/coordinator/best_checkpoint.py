@@ -121,9 +121,9 @@ class BestCheckpointSelector:
             self._cluster.events.emit(ScoresSuperseded())
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
-        change = messages.BestChanged(
-            score, record.history_id, record.is_abandoned(key), key, best.is_outdated
-        )
+        newest = self._catalog.saved.checkpoint_id if self._catalog.saved else key
+        is_replaced = record.is_abandoned(key) or (newest.step == key.step and newest != key)
+        change = messages.BestChanged(score, record.history_id, is_replaced, key, best.is_outdated)
         for member in self._cluster.membership.get_members("launcher"):
             if self._announced_changes.get(member) != change:
                 self._announced_changes[member] = change
@@ -156,7 +156,8 @@ class BestCheckpointSelector:
                 version = CheckpointId(self._catalog.generation, repeated_step)
                 base = record.base if record else None
                 if result.has_passed(base if base and base.step == repeated_step else version):
-                    passed = CheckpointId(version.generation, repeated_step + 1)
+                    is_last = repeated_step == self._cluster.config.job.step_count
+                    passed = CheckpointId(version.generation, repeated_step + (not is_last))
                     result = ThresholdResult(threshold, failure, passed)
         if result != self._catalog.run.threshold_result:
             self._catalog.update_run(threshold_result=result)

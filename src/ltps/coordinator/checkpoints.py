@@ -57,7 +57,7 @@ class CheckpointScheduler:
         self.export_manifests: dict[int, Manifest] = {}
         """By step: replicated versions that lack gradient, so that no restore may use them."""
         self.repeated_step: int | None = None
-        """A final step whose parameters an empty step repeats, to save them with other buffers."""
+        """A final step whose parameters a further checkpoint saves with other buffers."""
         self._incomplete_step: int | None = None
         """The highest one at which a shard has reported missing gradient."""
         self._added_step: int | None = None
@@ -156,25 +156,35 @@ class CheckpointScheduler:
     def get_final_step(self) -> int | None:
         """One step without batches follows a last step that cannot be the final checkpoint.
 
-        It applies the missing gradient, or provides a checkpoint id for the final buffers.
+        It applies the missing gradient, or provides a checkpoint id for the final buffers. At
+        `job.step_count`, only a later generation provides such an id.
         """
         if (step := self._generation.get_final_step()) is None:
             return None
         step, saved = max(step, self._highest_step), self._catalog.saved
         is_saved = saved is not None and saved.is_final and saved.checkpoint_id.step == step
-        if is_saved or step in (0, self._cluster.config.job.step_count, self._added_step):
+        if is_saved or step in (0, self._added_step):
             return step
         if step != self._incomplete_step:
             changed = messages.WorkerFinished(self._generation.number, step, True)
             if not any(item.finish == changed for item in self._generation.get_worker_members()):
                 return step
             self.repeated_step = step
+        if step == self._cluster.config.job.step_count:
+            return step
         self._added_step = step + 1
         return self._added_step
 
+    def _lacks_final_checkpoint(self, final_step: int) -> bool:
+        saved = self._catalog.saved
+        if saved is None or saved.checkpoint_id.step < final_step:
+            return True
+        is_restored = saved.checkpoint_id.generation < self._generation.number
+        return is_restored and self.repeated_step == final_step
+
     def has_saved_final_step(self) -> bool:
         step, saved = self.get_final_step(), self._catalog.saved
-        if step is None or saved is None or saved.checkpoint_id.step < step:
+        if step is None or saved is None or self._lacks_final_checkpoint(step):
             self._unfinished_time = self._clock.now
             return False
         if saved.is_final and saved.checkpoint_id.generation == self._generation.number:
@@ -316,7 +326,7 @@ class CheckpointScheduler:
     def _schedule_checkpoint(self, is_urgent: bool, may_be_immediate: bool) -> None:
         config, pending, saved = self._cluster.config, self._oldest, self._catalog.saved
         if (final_step := self.get_final_step()) is not None:
-            if saved is None or saved.checkpoint_id.step < final_step:
+            if self._lacks_final_checkpoint(final_step):
                 self._replace_pending(final_step, is_final=True)
             return
         if may_be_immediate and self._needs_immediate_checkpoint():
