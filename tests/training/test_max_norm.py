@@ -1,8 +1,13 @@
 """A lookup with `max_norm` renormalizes its stored rows, whether or not they get a gradient."""
 
+import pytest
+
 from tests.support.scripts import (
+    SINGLE_WORKER,
+    STOP_SIGNAL,
     assert_equals_pytorch,
     assert_equals_pytorch_or_refused,
+    run_until_interruption,
     wait_for_script,
     write_job,
 )
@@ -51,6 +56,45 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
             break
 """
 
+VALIDATED_EPOCHS = """
+model = nn.Embedding.from_pretrained(torch.ones(3, 4), False, max_norm=1, sparse=True)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for epoch in range(2):
+        for _ in trainer.iterate_batches(range(3)):
+            if epoch == 1:
+                wait_for_stop_signal()
+            time.sleep(0.6)
+            trainer.minimize_loss(model(torch.tensor(0)).sum())
+        if not trainer.is_skipping:
+            time.sleep(2)  # The shards may begin a periodic checkpoint of this step.
+            with torch.no_grad():
+                model(torch.tensor(1 + epoch))
+            trainer.average_metrics({"score": 1.0})
+"""
+
+VALIDATED_STEPS = """
+model = nn.Embedding.from_pretrained(torch.ones(40000, 4), False, max_norm=1, sparse=True)
+
+def validate(index):
+    if index % 2 == trainer.worker_index:
+        with torch.no_grad():
+            model(torch.tensor(index))
+    if index % 3:
+        trainer.average_metrics(dict(score=1))
+
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for epoch in range({epoch_count}):
+        for index in trainer.iterate_batches(range(40000 // {epoch_count})):
+            time.sleep(0.02)
+            trainer.minimize_loss(0 * model(torch.tensor(0)).sum())
+            if {epoch_count} == 1:
+                validate(index)
+        if trainer.is_finished:
+            break
+        if not trainer.is_skipping:
+            validate(epoch)
+"""
+
 
 def test_table_with_max_norm_equals_pytorch_or_is_refused(jobs):
     job = jobs.start_job(write_job(jobs, MAX_NORM, EXACT_MODE))
@@ -73,3 +117,22 @@ def test_handover_loses_no_renormalized_row(jobs):
     values = job.load_model()["weight"][:, 0].round(4)
     assert job.read_events("shard_activated")
     assert values.tolist() == [0.5] * row_count + [1] * (len(values) - row_count)
+
+
+def test_resume_keeps_the_rows_that_a_validation_has_renormalized(jobs):
+    job_file = write_job(jobs, VALIDATED_EPOCHS, SINGLE_WORKER | {"checkpoint.interval_s": 0.05})
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    assert_equals_pytorch(jobs, jobs.run_job(job_file), VALIDATED_EPOCHS)
+
+
+@pytest.mark.parametrize("epoch_count", [1, 40000])
+def test_periodic_checkpoint_loses_no_renormalized_row(jobs, epoch_count):
+    script = VALIDATED_STEPS.format(epoch_count=epoch_count)
+    settings = EXACT_MODE | {"cluster.worker_count": 2, "checkpoint.interval_s": 0.5}
+    job = jobs.start_job(job_file := write_job(jobs, script, settings))
+    job.wait_for_event("checkpoint_saved", lambda event: event["step"] > 0)
+    job.kill_host()
+    step_count = 3 + max(event["step"] for event in job.read_events("checkpoint_started"))
+    job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
+    row_count = step_count - 1  # The job may finish before the last validation.
+    assert job.load_model()["weight"][:row_count, 0].round(4).tolist() == [0.5] * row_count

@@ -60,6 +60,10 @@ class CheckpointScheduler:
         """A final step whose parameters a further checkpoint saves with other buffers."""
         self._incomplete_step: int | None = None
         """The highest one at which a shard has reported missing gradient."""
+        self._max_intermediate_step = (
+            math.inf if generation.is_adopted else generation.placement.first_step
+        )
+        """No checkpoint of a later step has been started, except a final one."""
         self._added_step: int | None = None
         """The version after the step without batches that ends the job, once that is announced."""
         self._cluster = cluster
@@ -167,7 +171,8 @@ class CheckpointScheduler:
             return step
         if step != self._incomplete_step:
             changed = messages.WorkerFinished(self._generation.number, step, True)
-            if not any(item.finish == changed for item in self._generation.get_worker_members()):
+            workers = self._generation.get_worker_members()
+            if step > self._max_intermediate_step or all(w.finish != changed for w in workers):
                 return step
             self.repeated_step = step
         if step == self._cluster.config.job.step_count:
@@ -360,6 +365,8 @@ class CheckpointScheduler:
     def _announce_checkpoint(self, announcement: messages.CheckpointAnnounced) -> None:
         """It replaces the announcements of later steps, which no server has reached."""
         checkpoint_id, now = announcement.checkpoint_id, self._clock.now
+        if not announcement.is_final:
+            self._max_intermediate_step = max(self._max_intermediate_step, checkpoint_id.step)
         replicas = self._cluster.create_replica_set(checkpoint_id, {})
         pending = _PendingCheckpoint(
             announcement, replicas, now, now, self._generation.shard_servers

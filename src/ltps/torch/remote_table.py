@@ -214,6 +214,9 @@ class RemoteTable:
         order = ids.argsort()
         return ids[order], values[order]
 
+    def has_renormalized_ids(self) -> bool:
+        return bool(self._renormalized_ids)
+
     def take_renormalized_ids(self, is_gradient_final: bool) -> Ids:
         """Return the ids of the rows that lookups have renormalized and the shards have not.
 

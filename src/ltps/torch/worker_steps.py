@@ -63,6 +63,9 @@ class WorkerSteps:
         self._step_random_states: States = {}
         """Of a stateless loop, from the start of a step until it loads the next batch."""
         self._offered_state: Callable[[], WorkerState] | None = None
+        self._offered_generation = 0
+        self._has_renormalized_rows = False
+        """Whether the shards have renormalized rows since `_offered_state` was taken."""
         self.loop_end_state: Callable[[], WorkerState] | None = None
         """Set between two loops if the first ended within a step."""
         self.last_norm_limit: tuple[float, float] | None = None
@@ -106,6 +109,19 @@ class WorkerSteps:
             ids = table.take_renormalized_ids(is_gradient_final)
             if len(ids) and not (self.is_finished or self.state.is_skipping):
                 self._client.renormalize_rows(name, ids)
+                self._has_renormalized_rows = True
+
+    def _must_repeat_lookups(self) -> bool:
+        """Return whether a lookup has changed rows since the state that is offered for this step.
+
+        A shard's snapshot may precede that change, so a restore must repeat the lookup.
+        """
+        tables = self._replica.tables.values()
+        return (
+            self._offered_generation == self.state.generation
+            and self._offered_state is not None
+            and (self._has_renormalized_rows or any(item.has_renormalized_ids() for item in tables))
+        )
 
     def push_rows(self) -> None:
         """Send the tables' final gradients. If that is refused, `push_step` refuses them again."""
@@ -271,7 +287,9 @@ class WorkerSteps:
         self._prefetcher.request_rows(source, start.step)
         self.offer_state()
         if start.needs_state:
-            self._pending_states.append(self.state.take_snapshot()())
+            earlier = self._offered_state if self._must_repeat_lookups() else None
+            encode = self.state.advance_snapshot(earlier) if earlier else self.state.take_snapshot()
+            self._pending_states.append(encode())
             self._schedule.save_snapshot()
         self.is_step_open, self.data_end, self._may_repeat_last_step = True, None, False
         self._step_random_states = {} if self._is_sequential else GeneratorSet().get_states()
@@ -280,7 +298,8 @@ class WorkerSteps:
         state = self.state
         state.variables.observe_values()
         self._check_carried_state()
-        if not state.is_skipping:
+        if not state.is_skipping and (is_mid_iteration or not self._must_repeat_lookups()):
+            self._offered_generation, self._has_renormalized_rows = state.generation, False
             if not self.loop_end_state:
                 state.later_means = list(state.restored_means)
             # A step after the loop precedes the rest of the epoch, which a restore repeats.

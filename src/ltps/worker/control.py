@@ -215,9 +215,9 @@ class WorkerControl(ScriptSession):
             if self.identity and self.identity.index in self.restored_states:
                 earlier_states.append(self.restored_states[self.identity.index])
             has_new_rows = self.renormalized_version == (self._generation, state.step)
-            has_changed = any(
-                item.step == state.step and (has_new_rows or item.buffers != state.buffers)
-                for item in earlier_states
+            # A shard may have taken its snapshot for a checkpoint that awaits this state.
+            has_changed = has_new_rows or any(
+                item.step == state.step and item.buffers != state.buffers for item in earlier_states
             )
             self._send_state(state, is_final=True)
             self.offers.add_offer(self._generation, state.step, lambda: state)
