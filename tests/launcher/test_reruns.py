@@ -316,3 +316,32 @@ def test_gate_fails_on_a_host_whose_model_is_outdated_or_missing(jobs, tmp_path)
         result = run_ltps("report", directory, "--check", expected_exit_code=1)
         assert "job's model" in " ".join(result.stdout.split())
         path.unlink(missing_ok=True)
+
+
+def test_resume_without_a_step_whose_final_code_raises_keeps_the_delivered_model(jobs):
+    script = create_script(epilogue="assert 'FAILS' not in os.environ")
+    job_file = jobs.write_job(script, SINGLE_WORKER | {"job.step_count": 2})
+    job = jobs.run_job(job_file)
+    jobs.start_job(job_file, "--resume", environment={"FAILS": "1"}).wait_for_exit(None)
+    with safe_open(job.output_directory / "model.safetensors", "np") as model:
+        assert "ltps_failure" not in model.metadata()
+    run_ltps("report", job.output_directory, "--check")
+
+
+def test_failed_resume_of_a_job_whose_data_has_ended_keeps_its_result(jobs, tmp_path):
+    """The script raises within its `with` block, and then after it."""
+    script = create_script("source = range(2)", epilogue="assert os.environ['FAILS'] != 'after'")
+    script = script.replace(
+        "\nassert os", "\n    assert os.environ['FAILS'] != 'within'\nassert os"
+    )
+    job_file = jobs.write_job(script, SINGLE_WORKER)
+    for location in "nowhere", "within", "after":
+        job = jobs.start_node(
+            job_file, "output", "--resume", environment={"FAILS": location}, **ALL_ROLES
+        )
+        job.wait_for_exit(ExitCode.FINISHED if location == "nowhere" else ExitCode.FAILED)
+        run_ltps("export", job.output_directory, tmp_path / "export")
+        for path in tmp_path / "export", job.output_directory / "model.safetensors":
+            with safe_open(path, "np") as model:
+                assert "ltps_failure" not in model.metadata()
+        run_ltps("report", job.output_directory, "--check")

@@ -195,7 +195,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         if self.ended and self.ended.refusal and self.earlier_problems:
             return self.earlier_problems
         processes = [p for p in self.processes.values() if not p.is_from_earlier_run]
-        failures = [p.script_failure for p in processes if p.script_failure]
+        is_delivered = self.ended and self.ended.refusal and self.ended.exit_code == 0
+        failures = [p.script_failure for p in processes if p.script_failure and not is_delivered]
         return failures[-1:] + [item.message for item in self.notices if item.may_harm_model]
 
     def observe(self, record: Mapping[str, Any]) -> None:

@@ -62,6 +62,8 @@ class RunTracker:
         self._has_new_step_count = False
         self._delivered_step: int | None = None
         """Of the model that an earlier launch has delivered with the same training inputs."""
+        self._delivered_ending: RunEnding | None = None
+        """That of `_delivered_step`, if this launch has the same step count."""
         self._initial_id: CheckpointId | None = None
         """The checkpoint that this launch found."""
         catalog.is_restart_pending = request.restart_id is not None
@@ -111,6 +113,8 @@ class RunTracker:
             changed_keys = _list_changed_keys(run, inputs, self.request.output_directory)
             self._delivered_step = self._find_delivered_step(run, changed_keys)
             self._has_new_step_count = run.step_count != self.request.step_count
+            if self._delivered_step is not None and not self._has_new_step_count:
+                self._delivered_ending = run.get_ending(manifest.checkpoint_id)
             if not self.request.is_resume_forced:
                 self._earlier_ending = run.get_ending(manifest.checkpoint_id)
                 self._check_earlier_run(run, manifest.checkpoint_id.step, changed_keys)
@@ -164,6 +168,8 @@ class RunTracker:
     def resolve_outcome(self, outcome: Outcome) -> Outcome:
         """`job.stop_time` delivers a model, which requires one that is trained and undelivered."""
         manifest = self._catalog.manifest
+        if outcome.exit_code == ExitCode.FAILED:
+            return self.refuse_repeated_failure(outcome)
         if outcome.exit_code != ExitCode.STOP_TIME or not self._catalog.has_committed:
             return outcome
         if manifest is None:
@@ -194,9 +200,19 @@ class RunTracker:
         suffix = f": {stop.reason}" if stop else ""
         return Outcome(ExitCode.FINISHED, f"finished at step {step}{suffix}")
 
+    def refuse_repeated_failure(self, failure: Outcome) -> Outcome:
+        """A script's failure says nothing about a delivered model to which it has added no step."""
+        ending, manifest = self._delivered_ending, self._catalog.manifest
+        is_unchanged = ending and manifest and ending.checkpoint_id == manifest.checkpoint_id
+        if ending and is_unchanged and self._catalog.run.select_result(ending.checkpoint_id):
+            return msgspec.structs.replace(failure, is_refusal=True)
+        return failure
+
     def create_end_event(self, outcome: Outcome) -> JobEnded:
         """The logs describe the run, which a refused launch has not changed."""
         saved, ending = self._catalog.saved, self._earlier_ending
+        if outcome.exit_code != ExitCode.INVALID_INPUT:
+            ending = self._delivered_ending
         refusal = outcome.reason if outcome.is_refusal else None
         if not (self._is_known or self.is_accepted or self._membership.has_job_started):
             saved = None
@@ -224,10 +240,8 @@ class RunTracker:
         manifest = self._catalog.manifest
         if manifest is None or not (self.is_accepted or self._membership.has_job_started):
             return
-        if (
-            outcome.exit_code == ExitCode.INVALID_INPUT
-            and manifest.checkpoint_id == self._initial_id
-        ):
+        is_refused = outcome.is_refusal or outcome.exit_code == ExitCode.INVALID_INPUT
+        if is_refused and manifest.checkpoint_id == self._initial_id:
             return
         previous = self._catalog.run.get_ending(manifest.checkpoint_id)
         has_failed = outcome.exit_code in _SCRIPT_FAILURE_CODES

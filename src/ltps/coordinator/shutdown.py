@@ -121,14 +121,16 @@ class Shutdown:
         return indexes.difference(unsupervised, self._get_completed_indexes())
 
     def _decide_result(self, outcome: Outcome) -> Outcome:
-        if failure := self._find_failure():
-            return failure
+        failure = self._find_failure()
         if indexes := self._incomplete_indexes:
-            return Outcome(
+            failure = failure or Outcome(
                 ExitCode.FAILED,
                 f"{outcome.reason}, but {format_names(f'worker:{i}' for i in sorted(indexes))} "
                 "was lost before the end of its script; the same command runs that code again",
             )
+            return self._cluster.run.refuse_repeated_failure(failure)
+        if failure:
+            return failure
         run, manifest = self._cluster.catalog.run, self._cluster.catalog.manifest
         if manifest and run.select_result(key := manifest.checkpoint_id) is None:
             return Outcome(ExitCode.FAILED, run.describe_missed_threshold(key) or "")
@@ -168,6 +170,9 @@ class Shutdown:
     def _confirm_result(self, outcome: Outcome) -> None:
         catalog = self._cluster.catalog
         self._confirmed = result = self._decide_result(outcome)
+        if result.is_refusal:
+            self._cluster.events.emit(self._cluster.run.create_end_event(result))
+            return
         key = catalog.manifest and catalog.run.select_result(catalog.manifest.checkpoint_id)
         event = OutcomeConfirmed(result.exit_code, result.reason, key.step if key else None)
         self._cluster.events.emit(event)

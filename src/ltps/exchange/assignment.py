@@ -114,4 +114,4 @@ class Outcome(msgspec.Struct, frozen=True):
     is_interactive: bool = False
     """Whether a user stopped the job with SIGINT."""
     is_refusal: bool = False
-    """Whether the launch was refused because of the run that the stores hold."""
+    """Whether the launch was refused because of the stores' run, or has failed to repeat it."""

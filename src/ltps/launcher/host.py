@@ -340,6 +340,7 @@ class HostLauncher:
     def _deliver_result(self, result: Outcome) -> Outcome:
         """Write and acknowledge the job's `result`, and return this host's outcome."""
         is_success = result.exit_code in EXPORTING_EXIT_CODES
+        self._has_exported &= not result.is_refusal  # The delivered model and its record remain.
         try:
             failure = self._disk.call_task(partial(self._write_results, result))
         except HungDiskError as error:
