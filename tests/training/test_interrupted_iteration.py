@@ -12,6 +12,7 @@ from torch.utils.data import DataLoader
 
 import ltps
 from ltps.torch import loop_state
+from tests.support.scripts import SINGLE_WORKER, STOP_SIGNAL, run_until_interruption, write_job
 from tests.training.scripted_client import ScriptedClient
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
@@ -190,3 +191,21 @@ def test_use_of_a_result_that_did_not_fit_is_reported(monkeypatch, read_logits):
     assert len(train_with_results({2: "preemption"}, read_logits)) == 5
     notice.assert_called_once_with(mock.ANY, is_warning=True, may_harm_model=True)
     assert "read train_batch.logits after trainer.step" in notice.call_args.args[0]
+
+
+def test_verdict_keeps_the_omitted_iteration_of_an_earlier_launch(jobs):
+    script = """
+    model, state = UseCounts(1), {"step_count": 0}
+    with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
+        for _ in trainer.iterate_batches(range(9)):
+            if not trainer.is_skipping:
+                trainer.minimize_loss(model(0))
+                wait_for_stop_signal()
+                state["step_count"] += 1
+    """
+    job_file = write_job(jobs, script, SINGLE_WORKER)
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    for step_count in 3, 5:
+        verdict = run_until_interruption(jobs, job_file, step_count).get_report()["verdict"]
+        assert verdict["level"] == "warning"
+        assert "did not call trainer.step()" in verdict["problems"][0]

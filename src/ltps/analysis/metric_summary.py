@@ -22,7 +22,7 @@ class MetricSummary(msgspec.Struct):
     """Of the latest values of each step."""
     scores_superseded_time: float = 0.0
     notices: list[ModelNotice] = []
-    """The distinct ones of the current launch."""
+    """The distinct ones of the current launch, and earlier ones whose harm is in the model."""
     table_row_counts: dict[str, dict[int, tuple[float, int]]] = {}
     """The latest time and row count, by dynamic table and shard."""
 

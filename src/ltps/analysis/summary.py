@@ -186,7 +186,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         """Forget the previous run's outcome, and its processes until they log again."""
         self.count_slow_steps()
         self.earlier_problems = self.list_script_problems()
-        self.ended, self.notices = None, []
+        self.ended = None
+        self.notices = [n for n in self.notices if n.may_harm_model and not n.is_recomputed]
         for process in self.processes.values():
             process.is_from_earlier_run = True
 

@@ -10,6 +10,8 @@ class ModelNotice(Event, tag="model_notice"):
     is_warning: bool = False
     may_harm_model: bool = False
     """Whether the verdict names it as a problem."""
+    is_recomputed: bool = False
+    """Whether each launch repeats it while it applies. Otherwise that problem outlasts a launch."""
 
 
 class DynamicTableChanged(Event, tag="dynamic_table_changed"):

@@ -338,7 +338,9 @@ class Schedule:
                 f" of its peak by step {decay_step}, and the job has reached step {step}. Does its "
                 f"scheduler count epochs? {_SCHEDULER_ADVICE}"
             )
-            self._emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
+            self._emit_notice(
+                ModelNotice(message, is_warning=True, may_harm_model=True, is_recomputed=True)
+            )
 
     def _read_scheduler_attributes(self) -> list[dict[str, Any]]:
         return [
