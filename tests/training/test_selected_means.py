@@ -318,3 +318,61 @@ def test_buffers_of_the_repeated_last_iteration_inherit_its_passed_threshold(
     assert load_file(job.output_directory / "best/model.safetensors")["counts"] == 2 * best_step
     run_ltps("report", job.output_directory, "--check")
     run_ltps("verify", job.output_directory)
+
+
+COMPILED_VALIDATION = """
+model, other = nn.Linear(1, 1), nn.Linear(1, 1)
+nn.init.constant_(model.bias, 0)
+nn.init.constant_(other.bias, 9)
+features = torch.zeros(1)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    for _ in trainer.iterate_batches(range(2)):
+        trainer.minimize_loss(model(features).sum())
+    model.eval()
+    with torch.no_grad():
+        {validation}
+    trainer.average_metrics(dict(score=score))
+"""
+SWAPPED_WEIGHTS = """saved = model.bias.clone()
+        model.bias.copy_(other.bias)
+        score = torch.compile(lambda: model(features), backend="eager")()
+        model.bias.copy_(saved)"""
+COMPILED_MODULE = 'model.compile(backend="eager"); score = other(features)'
+EAGER_TEACHER = (
+    'score = other(features) - torch.compile(lambda: model(features), backend="eager")()'
+)
+
+
+@pytest.mark.parametrize(
+    ("validation", "exit_code"),
+    [
+        pytest.param(SWAPPED_WEIGHTS, ExitCode.FAILED, id="swapped_weights"),
+        pytest.param(COMPILED_MODULE, ExitCode.FAILED, id="copy"),
+        pytest.param(EAGER_TEACHER, ExitCode.FINISHED, id="teacher"),
+    ],
+)
+def test_compiled_validation_is_judged_by_its_weights(jobs, validation, exit_code):
+    script = COMPILED_VALIDATION.format(validation=validation)
+    settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 5}
+    jobs.run_job(write_job(jobs, script, settings), exit_code)
+
+
+def test_only_validations_bypass_the_compiled_code(jobs):
+    script = """
+    model = nn.Linear(1, 1)
+    is_compiled = torch.compile(lambda: torch.compiler.is_compiling(), backend="eager")
+    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+        for epoch in range(2):
+            for index in trainer.iterate_batches(range(3)):
+                assert is_compiled() == (index != 2)
+                trainer.minimize_loss(model(torch.ones(1)).sum())
+                assert is_compiled()
+                if index < 2:
+                    model.eval()
+                    assert not is_compiled()
+                if index == 0:
+                    model.train()
+            assert not is_compiled()
+    assert is_compiled()
+    """
+    jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))

@@ -161,6 +161,7 @@ class Trainer:
             self._averager.prepare_validation,
             self._averager.prepare_training_pass,
             ValidatedWeights(model, self._replica, best_metric) if best_metric else None,
+            lambda: self._steps.is_entered,
         )
         self._data_scope: DataScope | None = None
         # A closure, unlike a bound method, keeps copy.deepcopy(model) from copying the Trainer.
@@ -237,6 +238,7 @@ class Trainer:
         self._join_job()
         self._schedule.begin_loop()
         self._validation.begin_pause()
+        self._validation.end_eager_passes()
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
             self._client.restrict_data_scope("worker")
@@ -247,6 +249,7 @@ class Trainer:
         self, source: Any, epoch_count: float | None, counters: LoopCounters
     ) -> Generator[Any, None, None]:
         yield from self._loop.generate_batches(source, epoch_count, counters)
+        self._validation.begin_eager_passes()
         if self.is_finished:
             self._averager.prepare_validation()
             if not self._steps.is_entered:

@@ -44,7 +44,7 @@ class ValidatedWeights:
             self._first_module = module
             self._has_swapped_pass = self._has_swapped_pass or self._has_other_values()
 
-    def check_metrics(self, values: dict[str, float]) -> None:
+    def check_metrics(self, values: dict[str, float], are_passes_visible: bool) -> None:
         self._is_reported = True
         if self.metric_name not in values:
             return
@@ -52,7 +52,9 @@ class ValidatedWeights:
             is_other = self._has_swapped_pass
         else:
             is_other = self._was_swapped_at_eval or self._has_other_values()
-            is_other = is_other or self._has_run_modified_copy()
+            is_compiled = any(item._compiled_call_impl for item in self._model.modules())
+            if are_passes_visible or not is_compiled:  # Otherwise the model may have run too.
+                is_other = is_other or self._has_run_modified_copy()
         if is_other:
             raise RuntimeError(
                 f"average_metrics got checkpoint.best_metric = {self.metric_name!r} after a "
@@ -73,8 +75,6 @@ class ValidatedWeights:
 
     def _has_run_modified_copy(self) -> bool:
         """Return whether a module has run that differs from the model's only in its values."""
-        if any(item._compiled_call_impl for item in self._model.modules()):
-            return False  # After `Module.compile`, the model may have run too.
         for module in self._other_modules.values():
             for name, parameter in module.named_parameters(recurse=False):
                 if id(parameter) in self._parameter_ids:

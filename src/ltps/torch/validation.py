@@ -1,5 +1,6 @@
 """Tells a script that validates from one that hangs, and validation time from step time."""
 
+import contextlib
 import functools
 import os
 import time
@@ -41,6 +42,7 @@ class ValidationMonitor:
         on_evaluation: Callable[[], None],
         on_training_pass: Callable[[], None],
         weights: ValidatedWeights | None,
+        is_entered: Callable[[], bool],
     ) -> None:
         """The callbacks precede `model.eval()` and each forward pass in the respective mode."""
         self._client = client
@@ -48,6 +50,7 @@ class ValidationMonitor:
         self._model = model
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
+        self._is_entered = is_entered
         self._on_evaluation = on_evaluation
         self._on_training_pass = on_training_pass
         self._process_id = os.getpid()
@@ -55,6 +58,7 @@ class ValidationMonitor:
         self._script_signals = StopSignalMonitor()
         self._step_signals = StopSignalMonitor()
         """Since the last step."""
+        self._eager_stance: contextlib.AbstractContextManager[object] | None = None
         self._pause_start: float | None = None
         self._step_end: float | None = None
         """When the previous step returned, until the next one's first forward pass."""
@@ -71,9 +75,23 @@ class ValidationMonitor:
 
     @classmethod
     def remove_hook(cls) -> None:
+        if cls._instance:
+            cls._instance.end_eager_passes()
         cls._instance = None
         if cls._hook:
             cls._hook.remove()
+
+    def begin_eager_passes(self) -> None:
+        """A compiled pass runs no hook, so its weights could not be checked."""
+        if self._weights and self._eager_stance is None and self._is_entered():
+            with contextlib.suppress(RuntimeError):  # The caller is itself compiled.
+                self._eager_stance = torch.compiler.set_stance("force_eager")
+
+    def end_eager_passes(self) -> None:
+        if self._eager_stance:
+            with contextlib.suppress(RuntimeError):
+                self._eager_stance.__exit__(None, None, None)
+                self._eager_stance = None
 
     def begin_pause(self) -> None:
         if self._pause_start is None:
@@ -89,6 +107,7 @@ class ValidationMonitor:
     def record_step_end(self) -> None:
         self._step_end, self._step_signals = time.monotonic(), StopSignalMonitor()
         self.reset_validation()
+        self.end_eager_passes()
 
     def reset_validation(self) -> None:
         if self._weights:
@@ -115,7 +134,7 @@ class ValidationMonitor:
 
     def check_metrics(self, values: dict[str, float]) -> None:
         if self._weights:
-            self._weights.check_metrics(values)
+            self._weights.check_metrics(values, are_passes_visible=bool(self._eager_stance))
 
     def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
@@ -147,12 +166,15 @@ def _install_mode_wrapper() -> None:
 
     @functools.wraps(set_mode)
     def train(module: nn.Module, mode: bool = True) -> Any:
-        if not (mode or torch.compiler.is_compiling()):
-            monitor = ValidationMonitor._instance
-            if monitor and module is monitor._model:
+        monitor = None if torch.compiler.is_compiling() else ValidationMonitor._instance
+        if monitor and module is monitor._model:
+            if mode:
+                monitor.end_eager_passes()
+            else:
                 if monitor._weights:
                     monitor._run_callback(monitor._weights.record_eval_call)
                 monitor._run_callback(monitor._on_evaluation)
+                monitor.begin_eager_passes()
         return set_mode(module, mode)
 
     nn.Module.train = train  # type: ignore[assignment]
