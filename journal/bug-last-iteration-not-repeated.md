@@ -12,6 +12,17 @@
 
 **Cost.** The rerun repeats that iteration's validation.
 
-**Limit.** No checkpoint can follow the saved one, so the export lacks a change of a buffer that the repeated code makes (tests/known_issues/test_validated_exports.py).
-
 **Test.** `test_rerun_repeats_the_interrupted_validation_of_the_last_step` in tests/training/test_selected_means.py.
+
+## The export lacked the repeated code's changes of buffers
+
+**Found by** the review of that fix.
+
+**Cause.** The stop's checkpoint of `job.step_count` passed as the final one, and no step without batches can follow that step.
+
+**Fix.** A rerun is a new generation, so a checkpoint of the same step has a new id. It is saved if a worker's final buffers differ from the restored ones. It inherits the threshold's result;
+without that, an earlier best checkpoint became the job's result. A launcher downloads a best checkpoint of the same step separately.
+
+**Cost.** One more checkpoint in such a rerun.
+
+**Tests.** The two on the repeated last iteration in tests/training/test_selected_means.py.

@@ -21,5 +21,17 @@ only repeats a failed end now ignores that time.
 from passing the gate, so it could not simply go. `job_ended` now says whether the model was delivered before with the same training inputs, and the summary then keeps the earlier outcome.
 A launch after the stop time records no new step count, which had made its repetition exit with 2. Tests: `test_resume_without_a_step_keeps_the_verdict` and `test_extension_after_the_stop_time_stays_unfinished`.
 
-**Open**, found by an independent model tester of the job's result. If the final script code of such a `--resume` raises, the delivered model is rewritten with `ltps_failure`, and the verdict becomes `failed` until a rerun.
-The launch's failure is attributed to a checkpoint that it has not changed. No fix was tried, for lack of time. tests/known_issues/test_rerun_results.py.
+## A failed script of such a launch
+
+**Found by** an independent model tester of the job's result.
+
+**Symptom.** The final script code of such a `--resume` raised. The delivered model was rewritten with `ltps_failure`, and the verdict became `failed` until a rerun.
+
+**Cause.** The launch's failure was attributed to a checkpoint that it had not changed.
+
+**Fix.** With the delivered checkpoint, training inputs and step count, a script's failure is recorded like a refusal. The launch keeps its exit code. A failed evaluation or a missed threshold
+still rejects the model, since those judge it.
+
+**Limit.** A coordinator that takes over in such a launch does not know that the inputs are unchanged, and records the failure.
+
+**Tests.** `test_resume_without_a_step_whose_final_code_raises_keeps_the_delivered_model` and the next in tests/launcher/test_reruns.py.

@@ -15,8 +15,20 @@ A frozen shard makes the worker ask again, and a handover then copies rows inste
 
 **Cost.** One round trip to the shards' own servers in a step that has such rows.
 
-**Open.** A periodic checkpoint of the validated step can precede the validation. Its restore then lacks that one renormalization until the rows' next lookup.
-A model that listed the open bugs reproduced it with a stop signal: a row was exported with twice PyTorch's norm. Resumed jobs also lost the renormalization of the validation after their
-last step, which no uninterrupted job did in four runs; that was not traced. Both depend on the checkpoint's timing: the test showed it in 2 of 7 runs. No fix was tried, for lack of time. tests/known_issues/test_renormalized_rows.py.
-
 **Tests.** tests/training/test_max_norm.py.
+
+## A restore lost one validation's renormalization
+
+**Found by** a model that listed the open bugs: after a stop signal, a row was exported with twice PyTorch's norm.
+
+**Cause.** A shard takes its snapshot when it reaches the step, but a worker took its state after the validation of that step. The restore had neither the change nor the lookup.
+After the last step, a periodic checkpoint of that step passed as the final one in the same way.
+
+**Fix.** Once a lookup between two steps has changed a row, the worker's state for that step stays the one from before the lookup, so a restore repeats it. After the last step,
+one step without batches follows if a checkpoint of that step may have begun.
+
+**Rejected.** Dropping such a checkpoint would save none of a script that validates after every step. Storing the ids changes the checkpoint format, and they can exceed the state's limit.
+
+**Cost.** Such a restore repeats the validation, and the last iteration if the validation is within the loop.
+
+**Tests.** The last two of tests/training/test_max_norm.py. `test_periodic_checkpoint_loses_no_renormalized_row` does not depend on the checkpoint's timing, and failed in both forms without the fix.

@@ -20,8 +20,25 @@ match no optimizer state. An average in the model's buffers is exported already.
 **Cost.** One checksum of the dense parameters per validation pass. A script that validates both sets of weights needs two calls.
 
 **Limit.** A metric is a number, so its origin cannot be proved. One of a copy is accepted if the model ran in the same validation, which
-distillation needs. So is one of a compiled model whose weights are swapped in after `eval()` and restored before the call, and one of a copy after `Module.compile`.
-A model that runs only within a compiled function is refused if an eager teacher of its shapes runs beside it.
-The finder's script for `torch.compile(module)` passes, but these three cases still show: their passes run no hook. No fix was tried. tests/known_issues/test_validated_exports.py.
+distillation needs: tests/known_issues/test_validated_exports.py.
 
 **Test.** `test_best_metric_of_other_weights_is_refused` in tests/training/test_selected_means.py.
+
+## Compiled validations
+
+**Found by** a model tester of that fix.
+
+**Symptom.** Weights that were swapped in after `eval()` passed under a compiled function, and so did a copy after `Module.compile`. A compiled model beside an eager teacher was refused.
+
+**Cause.** Compiled passes run no hook.
+
+**Fix.** With `checkpoint.best_metric`, the compiler's stance is `force_eager` from `model.eval()` or a loop's end until `model.train()`, the next loop or the end of a step.
+`flex_attention`, `torch.cond` and `torch.export` ran under that stance with PyTorch 2.13.
+
+**Rejected.** A side effect in the traced hook shows that the model ran, but not with which weights. A custom operator would stay in exported graphs.
+
+**Cost.** Such a validation loses the compiler's speedup. A script that trains in evaluation mode runs one eager step after each `model.eval()` within its loop.
+
+**Limit.** A compiled validation within a loop stays invisible without `model.eval()`, or if that call is itself compiled. The weights at `average_metrics` then decide.
+
+**Tests.** The two on compiled code in tests/training/test_selected_means.py.
