@@ -108,6 +108,22 @@ def test_job_finishes_although_the_disk_of_a_standby_fails(jobs, etcd, marker):
     assert not (standby.output_directory / "model.safetensors").exists()
 
 
+@pytest.mark.parametrize(("settings", "exit_code"), [({}, 0), (BEST_WEIGHT, ExitCode.FAILED)])
+def test_job_finishes_although_a_standby_cannot_write_its_score(jobs, etcd, settings, exit_code):
+    """Only the selection of the best checkpoint needs that file."""
+    prologue = "import os\nif 'DISK_FAILS' in os.environ: os.fsync = lambda _: os.close(-1)"
+    (jobs.directory / "evaluate.py").write_text(prologue + EVALUATION_SCRIPT)
+    settings = settings | {"cluster.worker_count": 2, "job.evaluation_script": "evaluate.py"}
+    options = {"environment": {"DISK_FAILS": "1"}, "worker_count": 1}
+    leader, standby = start_coordinators(jobs, write_job(jobs, etcd, settings), **options)
+    standby.wait_for_step(5)
+    (jobs.directory / "finish").touch()
+    leader.wait_for_exit()
+    standby.wait_for_exit(exit_code)
+    assert leader.load_model()["weight"].min() > 5
+    assert (standby.output_directory / "model.safetensors").exists() == (exit_code == 0)
+
+
 def test_job_fails_if_the_disk_of_its_only_coordinator_hangs_and_a_rerun_exports(jobs, etcd):
     job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20})
     options = {"run_coordinator": True, "environment": create_disk_faults(jobs)}

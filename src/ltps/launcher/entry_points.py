@@ -27,6 +27,7 @@ from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher import runtime
 from ltps.launcher.connection import Connection
 from ltps.launcher.directories import MODEL_FILE_NAME
+from ltps.launcher.evaluations import SCORE_WRITE_EXIT_CODE
 from ltps.launcher.launch import Launch
 from ltps.launcher.model_export import export_from_servers, export_from_stores
 from ltps.launcher.node_process import NodeProcess, ProcessEvents
@@ -251,8 +252,13 @@ class ProcessMain:
             except (CheckpointError, OSError) as export_error:
                 return Outcome(ExitCode.FAILED, f"cannot export for evaluation: {export_error}")
 
+        write_errors: list[OSError] = []
+
         def report_metrics(metrics: dict[str, float]) -> None:
-            write_score(self._directory, Score.from_values(step, metrics))
+            try:
+                write_score(self._directory, Score.from_values(step, metrics))
+            except OSError as write_error:
+                write_errors.append(write_error)
 
         report_metrics({})
         set_current_checkpoint(
@@ -264,6 +270,9 @@ class ProcessMain:
         finalize_script()
         if error:
             return self._describe_script_failure("job.evaluation_script", error)
+        if write_errors and self._config.checkpoint.best_metric:
+            reason = f"cannot write the score to {self._directory}: {write_errors[0]}"
+            return Outcome(SCORE_WRITE_EXIT_CODE, reason)
         return Outcome(ExitCode.FINISHED, f"evaluated step {step}")
 
     def _request_finish(self, reason: str) -> None:

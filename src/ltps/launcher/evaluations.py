@@ -19,6 +19,9 @@ from ltps.link.transport.event_loop import EventLoop
 from ltps.logs.event_log import EventWriter
 from ltps.logs.training_events import ScriptFailed
 
+SCORE_WRITE_EXIT_CODE = ExitCode.STALLED
+"""Of an evaluation process whose script has succeeded, but whose host's disk has not."""
+
 
 class EvaluationRunner:
     def __init__(
@@ -35,6 +38,8 @@ class EvaluationRunner:
         self.best = BestDirectory(launch, loop, client, self.directory)
         self.failure: Outcome | None = None
         """Of the last evaluation."""
+        self.disk_failure: Outcome | None = None
+        """Why this host lacks a final score. Another coordinator's host may have it."""
         self._launch = launch
         self._loop = loop
         self._client = client
@@ -108,6 +113,12 @@ class EvaluationRunner:
         if self._disk.error:
             return
         submit_task = self._disk.tasks.submit_task
+        if (
+            has_job_ended
+            and outcome.exit_code == SCORE_WRITE_EXIT_CODE
+            and process.spec.exported_step
+        ):
+            self.disk_failure = Outcome(ExitCode.FAILED, outcome.reason)
         if self._is_rescoring:
             self._is_rescoring = False
             submit_task(partial(self.best.end_rescoring, not outcome.exit_code))

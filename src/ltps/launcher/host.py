@@ -375,7 +375,10 @@ class HostLauncher:
         is_interrupted = len(self._signals) > signal_count
         self._stop_processes("worker", timeout_s=0 if is_interrupted else timeout_s)
         self._wait_for_evaluation(signal_count)
-        failure = (None if outcome.exit_code else self._script_failure) or self._evaluations.failure
+        if disk_failure := self._evaluations.disk_failure:
+            self._has_exported, self._export_failure = False, disk_failure
+        failure = None if outcome.exit_code else self._script_failure
+        failure = failure or (None if disk_failure else self._evaluations.failure)
         self._reported_failure = failure
         if client.job_outcome:
             self._acknowledge_end(failure, True, self._has_exported, self._export_failure)
