@@ -20,7 +20,8 @@ match no optimizer state. An average in the model's buffers is exported already.
 **Cost.** One checksum of the dense parameters per validation pass. A script that validates both sets of weights needs two calls.
 
 **Limit.** A metric is a number, so its origin cannot be proved. One of a copy is accepted if the model ran in the same validation, which
-distillation needs: tests/known_issues/test_validated_exports.py.
+distillation needs: tests/known_issues/test_validated_exports.py. Refusing every validation that ran a modified copy was written and run. It passed that test, and failed the one below,
+which has the documented teacher. It would also refuse a correct call with the metrics of both models, so it was undone.
 
 **Test.** `test_best_metric_of_other_weights_is_refused` in tests/training/test_selected_means.py.
 

@@ -27,6 +27,9 @@ the new checkpoint is the best. If it raised the epoch count or removed an excep
 | Compare the two scripts' scores of one version | Rejected: most resumes validate no version twice, and equal code need not give equal bits |
 | Restore the best checkpoint, let the new script validate it, then restore the newest | Would be right. Not built: it needs a generation below the saved step that abandons nothing and saves nothing, which the catalog, the workers and `ltps verify` all exclude |
 
+The first option was then written for the coordinator and run. After only a comment was added, a run whose best score was 9 at a threshold of 7 kept 6 and exited with 1. It was undone before the launcher
+was adapted, so `DIR/best` never followed it. A refusal has no way out either, since `--resume` is already the override. If the new script's last metric misses the threshold, the verdict is a warning.
+
 A metric with a new name starts a new comparison (`test_renamed_metric_replaces_the_best_score_of_the_earlier_script`).
 
 **Tests.** Those about the earlier best checkpoint's score in tests/launcher/test_reruns.py; tests/known_issues/test_rerun_results.py for the open case.

@@ -329,7 +329,7 @@ class CheckpointScheduler:
         return self._clock.now - self.last_start >= interval_s
 
     def _schedule_checkpoint(self, is_urgent: bool, may_be_immediate: bool) -> None:
-        config, pending, saved = self._cluster.config, self._oldest, self._catalog.saved
+        config, pending = self._cluster.config, self._oldest
         if (final_step := self.get_final_step()) is not None:
             if self._lacks_final_checkpoint(final_step):
                 self._replace_pending(final_step, is_final=True)
