@@ -16,9 +16,11 @@ before the first loop, which needs the successors.
 **A regression.** A model tester of the rollbacks showed that a script which hung before its restart was never evicted: the waiting successors were no members of the generation, so nobody seemed to wait for it.
 They count as waiting now, and their partitions' absence timers stop; without the latter, the job still failed at the moment of the eviction. Test: `test_script_that_hangs_before_its_restart_is_evicted`.
 
-**Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. They presumably connect to the old relay before it exits;
-that was not traced, and no fix was tried. tests/known_issues/test_repeated_failures.py.
+**Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. A successor connects to the old relay while another script still runs.
+That relay must exit with its last member, since the servers then fence it, and a worker registers with the id of its relay. Moving to another relay needs a new control message, so no fix was written. tests/known_issues/test_repeated_failures.py.
 
 A model tester showed that the fix of the hang is incomplete if `data.max_partition_absence_s` is at least `cluster.stall_timeout_s`, as by default. The hang timer starts only when a successor is ready,
-and ends 2 T before the stall timeout; a script with 7 s of start-up then made the job exit with 5. No fix was tried, for lack of time.
-It is a race unless the other scripts restart late. With 1 s in their `finally` blocks, `tests/known_issues/test_hung_restart.py` showed it in 4 of 4 runs. The likely cause is that only one eviction per step restarts the stall timeout (coordinator/job.py).
+and ends 2 T before the stall timeout; a script with 7 s of start-up then made the job exit with 5.
+The first guess, that only one eviction per step restarts the stall timeout, was half of it: the timeout expired even before the second eviction.
+In a sequential job, each script's exit and each ready successor now count as progress during a restart, at most twice per worker until the next step.
+Such a job can therefore take longer to exit with 5. Test: tests/recovery/test_hung_restart.py.

@@ -505,9 +505,18 @@ class RunningGeneration:
             member.generation = self.number
             self._membership.send_message(member, change)
 
+    def count_restart_events(self) -> int:
+        """Return how many scripts have exited, plus how many successors wait, during a restart."""
+        if not self._is_restarting_scripts():
+            return 0
+        return len(self.evicted_workers) + len(self._find_waiting_successors())
+
+    def _is_restarting_scripts(self) -> bool:
+        return self._sequential_steps.is_required and bool(self._membership.restarting_indexes)
+
     def _find_waiting_successors(self) -> set[int]:
         """Return the indexes of restarted scripts whose rollback waits for the others' restarts."""
-        if not (self._sequential_steps.is_required and self._membership.restarting_indexes):
+        if not self._is_restarting_scripts():
             return set()
         ready = self._cluster.get_ready_workers(self.servers)
         return {member.peer.index for member in ready if member.peer.peer_id not in self.workers}

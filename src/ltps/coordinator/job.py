@@ -88,6 +88,8 @@ class JobController:
         self._requested_step = 0
         self._eviction_step: int | None = None
         """The step in which an eviction last restarted the stall timeout."""
+        self._restart_event_count = 0
+        """The highest `count_restart_events` since the last step. Each rise is progress."""
         self._has_logged_start = False
 
     @property
@@ -345,10 +347,12 @@ class JobController:
             self.request_stop(error.outcome, error.should_save)
         if len(generation.evicted_workers) > eviction_count and self._eviction_step != self.step:
             self._eviction_step, self._progress_time = self.step, self._clock.now
+        if (count := generation.count_restart_events()) > self._restart_event_count:
+            self._restart_event_count, self._progress_time = count, self._clock.now
         if generation.has_step_reports():
             step = generation.get_step_range()[0]
             if self.step is None or step > self.step:
-                self._progress_time = self._clock.now
+                self._restart_event_count, self._progress_time = 0, self._clock.now
             self.step = step
         if self._catalog.generation != generation.number:
             return

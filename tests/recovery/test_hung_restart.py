@@ -1,6 +1,5 @@
 """A script that hangs before its restart must cost only time."""
 
-from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import wait_for_exit
 
 SCRIPT = """
@@ -37,7 +36,6 @@ interval_s = 3600
 """
 
 
-@mark_known_issue("only one eviction per step restarts the stall timeout", strict=False)
 def test_slowly_starting_script_that_hangs_before_its_restart_is_replaced(jobs):
     (jobs.directory / "train.py").write_text(SCRIPT)
     (job_file := jobs.directory / "job.toml").write_text(JOB)
