@@ -15,13 +15,21 @@ And a spare of another site completed the count; a worker no longer takes the in
 
 **Cost.** A replacement's script waits in `get_worker_index()` until the other hosts have started.
 
-**What remains.** Two replaced hosts get their indexes by arrival: neither has a record, and nothing else tells which partition each can read. No fix was tried; per-host `job.arguments` bind a partition.
-tests/known_issues/test_lost_hosts.py shows it.
+**Second fix.** A model tester of the first one found three more cases:
 
-A model tester of this fix found two more, for which no fix was tried (tests/known_issues/test_replacement_indexes.py):
+| Case | Cause | Fix |
+|---|---|---|
+| Two replaced hosts swapped partitions | Neither had a record, so they got indexes by arrival | A new host id contains a digest of the host name and the data directory (control/host_ids.py). A new worker gets the index of the only recorded one with its `job.arguments` or that digest |
+| With two hosts lost, the first replacement waited silently for the second | It could have taken the wrong one of two indexes | One that matches a record does not wait. Any other waits, and the coordinator says so |
+| A replaced coordinator's host took a late host's index, and every rerun exited with 2 | Without metadata, every index was unused, as in a first launch | An unused index is given out at once only if the stores show a new run. Otherwise it waits like a recorded one |
 
-- **A regression.** If two hosts are lost and one is replaced, the replacement gets no index until all workers are present. Training stays stopped, without a message, although one absent partition is within the loss limit.
-  With two vacant indexes, it could otherwise take the wrong one.
-- If the coordinator's host is replaced, its worker takes an unused index at once and stores it. If the index's owner arrives after the first generation, or that launch is stopped, the two swap permanently, and every rerun exits with 2.
+Host ids are opaque, so no format changed. They stay random: containers can share a name and a path, and a digest that two recorded workers have matches neither.
+A host id of releases up to 0.3 has no digest.
 
-**Test.** tests/launcher/test_worker_indexes.py.
+It costs time at the start, unless `data.scope` is global: a new run's scripts wait for the servers, and an unmatched worker waits at least two failure timeouts.
+Without that, a host that had just died still counted as present.
+
+**What remains.** Two replacements with new names or directories and equal arguments get their indexes by arrival: nothing tells which partition each can read.
+Refusing them would break spare workers and every relaunch on new machines, which are right if the script fetches its data by index. tests/known_issues/test_lost_hosts.py shows it.
+
+**Tests.** test_worker_indexes.py and test_replacement_indexes.py in tests/launcher.

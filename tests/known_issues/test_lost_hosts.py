@@ -8,6 +8,7 @@ from tests.known_issues.support import mark_known_issue
 from tests.launcher import test_final_script_code as final_code
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
 from tests.launcher.test_etcd_records import SHORT_TIMEOUT, start_node  # noqa: F401
+from tests.launcher.test_replacement_indexes import check_two_replacements
 from tests.recovery import test_cold_start as cold_start
 from tests.recovery.storage_hosts import StorageHosts
 from tests.support.jobs import wait_until
@@ -50,30 +51,6 @@ def test_reverted_disk_and_absent_host_do_not_resume_an_older_checkpoint_after_a
     assert all(item["first_step"] >= saved_step for item in list_starts())
 
 
-@mark_known_issue("no record ties an empty host to a partition", strict=False)
-def test_two_replaced_hosts_keep_their_indexes_in_either_start_order(jobs):
-    prologue = "open(os.environ['INDEX_PATH'], 'w').write(str(ltps.torch.get_worker_index()))"
-    script = f"import os, ltps.torch\n{prologue}\n{create_script()}"
-    job_file = jobs.write_job(script, {"cluster.worker_count": 2, "data.scope": "worker"})
-
-    def run_hosts(names, step_count):
-        """Return the worker index of each host."""
-        options = {"overrides": {"job.step_count": step_count}}
-        roles = {"run_coordinator": True, "server_count": 2, "worker_count": 0}
-        hosts = [jobs.start_node(job_file, "output", **roles, **options)]
-        paths = {name: jobs.directory / f"{name}-{step_count}.index" for name in names}
-        for name, path in paths.items():
-            environment = {"INDEX_PATH": str(path)}
-            hosts.append(
-                jobs.start_node(job_file, name, worker_count=1, environment=environment, **options)
-            )
-            time.sleep(5)  # No event shows that a worker waits for an index.
-        for host in hosts:
-            host.wait_for_exit()
-        return {name: path.read_text() for name, path in paths.items()}
-
-    expected = run_hosts(["first", "second"], 2)
-    for step_count, names in (4, ["first", "second"]), (6, ["second", "first"]):
-        for name in names:
-            shutil.rmtree(jobs.directory / name)
-        assert run_hosts(names, step_count) == expected
+@mark_known_issue("nothing ties an empty host at a new location to a partition", strict=False)
+def test_two_replacements_at_new_locations_keep_their_indexes_in_either_start_order(jobs):
+    check_two_replacements(jobs, "{}-{}".format)

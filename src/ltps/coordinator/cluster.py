@@ -60,9 +60,20 @@ class Cluster:
         self.servers = self.membership.get_members("server")
         self.catalog.merge_reports(self.servers)
         self._store_roles.update_roles(self.servers)
+        if not (self.membership.is_new_run and self.membership.has_job_started):
+            self.membership.is_new_run = self._is_new_run()
         connected_servers = list(filter(self.membership.detector.is_connected, self.servers))
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update_paths(self.servers, self.catalog.generation)
+
+    def _is_new_run(self) -> bool:
+        """Return False while a checkpoint is to be resumed, or a missing server may have one."""
+        if self.run.request.would_discard_run(self.catalog.run.restart_id):
+            return True
+        settings = self.config.cluster
+        has_waited = self.membership.measure_term_ms() > 1000 * settings.stall_timeout_s / 2
+        has_all_servers = len(self.servers) >= settings.get_server_count()
+        return self.catalog.manifest is None and (has_all_servers or has_waited)
 
     def create_replica_set(self, key: CheckpointId, parts: dict[str, PartInfo]) -> ReplicaSet:
         get_host_count = self._store_roles.get_replica_host_count

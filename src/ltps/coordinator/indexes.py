@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from ltps.config.schema import ClusterSection
+from ltps.control.host_ids import get_location_digest
 from ltps.control.messages import Slot
 from ltps.coordinator.leadership import IndexRecord
 from ltps.link.interfaces import Role
@@ -37,25 +38,48 @@ class IndexTable:
     def is_unused_worker_index(self, index: int | None) -> bool:
         return index in range(self._cluster.worker_count) and index not in self._by_role["worker"]
 
+    def find_predecessor(
+        self, slot: Slot, site: str, has_same_arguments: Callable[[int], bool]
+    ) -> IndexRecord | None:
+        """Return the only worker with the `job.arguments`, or else the location, of a new one."""
+        candidates = [
+            record
+            for record in self._by_role["worker"].values()
+            if record.slot.local_index == slot.local_index and record.site == site
+        ]
+        candidates = [item for item in candidates if has_same_arguments(item.index)] or candidates
+        if len(candidates) == 1 and has_same_arguments(candidates[0].index):
+            return candidates[0]
+        digest = get_location_digest(slot.host_id)
+        matches = [item for item in candidates if get_location_digest(item.slot.host_id) == digest]
+        return matches[0] if digest and len(matches) == 1 else None
+
     def choose_index(
-        self, slot: Slot, site: str, can_reassign: Callable[[IndexRecord], bool]
+        self,
+        slot: Slot,
+        site: str,
+        can_reassign: Callable[[IndexRecord], bool],
+        can_take_unused: Callable[[str], bool],
     ) -> int | None:
-        """Return an index for a new slot, preferably one of `site`, or None if all are in use."""
+        """Return an index for a new slot, preferably one of `site`, or None if it can have none.
+
+        `can_take_unused` gets the site to whose block an unused worker index belongs.
+        """
         records, unused = self._by_role[slot.role], self._unused_indexes[site]
-        while slot.role == "worker" and unused:
-            if unused[-1] not in records:
-                return unused[-1]
+        if slot.role != "worker":
+            return next(
+                i for i in itertools.count() if i not in records or can_reassign(records[i])
+            )
+        while unused and unused[-1] in records:
             unused.pop()
+        if unused and can_take_unused(site):
+            return unused[-1]
+        sites = self.get_partition_sites()
         indexes = (
             index
-            for index in (
-                range(self._cluster.worker_count) if slot.role == "worker" else itertools.count()
-            )
-            if index not in records or can_reassign(records[index])
+            for index, index_site in enumerate(sites)
+            if (can_reassign(records[index]) if index in records else can_take_unused(index_site))
         )
-        if slot.role != "worker":
-            return next(indexes)
-        sites = self.get_partition_sites()
         return min(indexes, key=lambda i: (sites[i] != site, i in records), default=None)
 
     def assign_index(self, slot: Slot, index: int, site: str) -> None:

@@ -20,8 +20,12 @@ from ltps.coordinator.member import Member
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 from ltps.logs.control_events import HostRefused, NodeJoined, NodeLost
+from ltps.logs.table_events import ModelNotice
 
 _REMOVAL_TIMEOUT_COUNT = 5
+_UNMATCHED_WAIT_TIMEOUT_COUNT = 2
+"""By then, a worker that was lost before a new one registered no longer counts as present."""
+_WAIT_NOTICE_TIMEOUT_COUNT = 5
 _LIST_INTERVAL_PER_MEMBER_S = 400e-6
 
 
@@ -39,6 +43,8 @@ class Membership:
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
         """Whether any process of this launch has taken part in a generation."""
+        self.is_new_run = False
+        """Whether the stores have shown that no earlier launch bound a partition to a host."""
         self.server_change_time = clock.now
         self.data_scope = context.config.data.scope
         self.argument_digests: list[str] = []
@@ -56,6 +62,9 @@ class Membership:
         self._first_worker: messages.Register | None = None
         self._refusal_reasons: set[str] = set()
         self._waiting: dict[PeerId, messages.Register] = {}
+        self._arrival_times: dict[messages.Slot, float] = {}
+        """When each slot last registered."""
+        self._notified_hosts: set[str] = set()
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
         self._by_slot: dict[messages.Slot, Member] = {}
         self._exited: dict[PeerId, float] = {}
@@ -149,6 +158,7 @@ class Membership:
             for peer_id, other in self._waiting.items()
             if other.slot != registration.slot
         }
+        self._arrival_times[registration.slot] = self._clock.now
         if not self._admit_process(source, registration):
             self._waiting[source] = registration
         return True
@@ -204,9 +214,12 @@ class Membership:
                 self._log_loss(member, reason)
         for event in self.detector.list_inactive_workers():
             self._context.events.emit(event)
+        waiting = sorted(
+            self._waiting.items(), key=lambda item: not self._find_predecessor(item[1])
+        )
         self._waiting = {
             peer_id: registration
-            for peer_id, registration in self._waiting.items()
+            for peer_id, registration in waiting
             if not self._admit_process(peer_id, registration)
         }
         # A process that is still running must remain addressable to learn of its eviction.
@@ -292,13 +305,16 @@ class Membership:
 
         # A DataLoader binds a partition to an index, but only the configuration to a site.
         scope = self._context.config.data.scope if role == "worker" else "global"
-        has_all_workers = functools.cache(lambda: self._has_all_workers(registration.slot))
+        is_only_choice = functools.cache(lambda: self._has_waited_for_owners(registration.slot))
 
-        def can_reassign(record: IndexRecord) -> bool:
+        def can_take_partition(site: str) -> bool:
+            """Return False if the host with that partition's data may still be starting."""
+            is_in_scope = scope == "global" or (scope == "site" and site == registration.site)
+            return is_in_scope or is_only_choice()
+
+        def is_vacant(record: IndexRecord) -> bool:
             holder = self._by_role[role].get(record.index)
             is_other_site = scope != "global" and record.site != registration.site
-            if (is_other_site or scope == "worker") and not has_all_workers():
-                return False  # The host with that partition's data may still be starting.
             if not self.has_job_started:
                 if is_other_site and record.site in self._context.config.cluster.sites:
                     return False
@@ -307,7 +323,25 @@ class Membership:
                 return False
             return self.is_lost(holder.peer.peer_id) if holder else self._is_detector_reliable()
 
-        return self.indexes.choose_index(registration.slot, registration.site, can_reassign)
+        if (predecessor := self._find_predecessor(registration)) and is_vacant(predecessor):
+            return predecessor.index
+        return self.indexes.choose_index(
+            registration.slot,
+            registration.site,
+            can_reassign=lambda record: is_vacant(record) and can_take_partition(record.site),
+            can_take_unused=lambda site: self.is_new_run or can_take_partition(site),
+        )
+
+    def _find_predecessor(self, registration: messages.Register) -> IndexRecord | None:
+        """Return the worker that a new one replaces, if not every host can read its partition."""
+        if registration.slot.role != "worker" or self._context.config.data.scope == "global":
+            return None
+        recorded, digest = self.partition_arguments, registration.argument_digest
+        return self.indexes.find_predecessor(
+            registration.slot,
+            registration.site,
+            lambda index: index in recorded and digest.startswith(recorded[index]),
+        )
 
     def _reclaim_index(self, registration: messages.Register) -> int | None:
         """Take a worker's previous index from one that got it only by arriving earlier."""
@@ -319,12 +353,27 @@ class Membership:
         self.evict_process(holder.peer.peer_id, reason)
         return index
 
-    def _has_all_workers(self, new_slot: messages.Slot) -> bool:
+    def _has_waited_for_owners(self, new_slot: messages.Slot) -> bool:
         """Return whether the workers that have an index or wait for one fill the job."""
+        arrival_time = self._arrival_times[new_slot]
+        if not self._clock.has_elapsed(arrival_time, _UNMATCHED_WAIT_TIMEOUT_COUNT):
+            return False
         slots = {new_slot, *(item.slot for item in self._waiting.values())}
         slots.update(member.slot for member in self.get_members("worker"))
         count = sum(slot.role == "worker" for slot in slots)
-        return count >= self._context.config.cluster.worker_count
+        config = self._context.config
+        if count >= config.cluster.worker_count:
+            return True
+        is_notable = self._clock.has_elapsed(arrival_time, _WAIT_NOTICE_TIMEOUT_COUNT)
+        if is_notable and new_slot.host_id not in self._notified_hosts:
+            self._notified_hosts.add(new_slot.host_id)
+            message = (
+                f"the workers of host {new_slot.host_id} get their indexes once all "
+                f"{config.cluster.worker_count} workers are present, since data.scope = "
+                f'"{config.data.scope}" and no record shows which partitions that host can read'
+            )
+            self._context.events.emit(ModelNotice(message))
+        return False
 
     def _evict_exited(self, peer_id: PeerId, reason: str) -> None:
         self.evict_process(peer_id, reason)

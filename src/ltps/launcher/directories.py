@@ -22,6 +22,7 @@ from ltps.checkpoint.discovery import get_owner_path, read_history_ids, read_own
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.store import StoreReader
 from ltps.config.loading import ConfigError
+from ltps.control.host_ids import create_host_id
 from ltps.launcher.run_trace import (
     format_path,
     read_output_history_ids,
@@ -208,7 +209,7 @@ def claim_host_directory(
     paths = sorted(run_paths, key=_is_copy)
     own_path = next((path for path in paths if acquire_lock(path) is not None), None)
     while own_path is None:
-        path = root / f"{prefix}-{os.urandom(4).hex()}"
+        path = root / create_host_id(prefix, root)
         if acquire_lock(path) is not None:
             _write_owner(own_path := path, output_directory)
     adopted_paths = _adopt_directories(paths, adoption_delay_s) if has_servers else []
@@ -242,7 +243,7 @@ def _assign_host_id(host_directory: Path, has_other_directories: bool) -> str:
     host_id = trace.host_id or host_directory.name
     # Releases up to 0.3 recorded no location, so any one of several directories may be a copy.
     if _is_copy(host_directory) or (has_other_directories and not trace.locations):
-        host_id = f"{host_directory.name}-{os.urandom(4).hex()}"
+        host_id = create_host_id(host_directory.name, host_directory.parent)
     update_trace(host_directory, host_id=host_id, locations=_list_locations(host_directory))
     return host_id
 
