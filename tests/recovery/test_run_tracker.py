@@ -341,13 +341,29 @@ def test_extension_after_the_stop_time_stays_unfinished(hosts):
         assert hosts.tracker.create_end_event(stop).is_repeated
 
 
-def test_stores_of_diverged_branches_are_refused(tmp_path):
-    hosts = Hosts(tmp_path)
+def test_newer_checkpoint_of_a_late_store_needs_a_new_generation(hosts):
+    hosts.launch()
+    hosts.save_checkpoint(10)
+    server, manifest = hosts._list_servers()[0], hosts.catalog.manifest
+    newer = msgspec.structs.replace(manifest, checkpoint_id=CheckpointId(1, 20))
+    server.stores = [msgspec.structs.replace(server.stores[0], manifests=[newer])]
+    hosts.catalog.merge_reports([server])
+    assert (hosts.catalog.generation, hosts.catalog.manifest) == (2, newer)
+
+
+def test_stores_of_diverged_branches_are_refused(hosts):
+    def create_branch(branch_id, base_generation):
+        run = RunRecord(branch_ids=[branch_id])
+        changes = {"run": run, "generation": 100_001, "base_generation": base_generation}
+        return msgspec.structs.replace(record, **changes)
+
     hosts.launch()
     server, record = hosts._list_servers()[0], hosts.catalog.record
-    hosts.catalog.start_branch()
-    hosts.catalog.merge_reports([server])  # A store of the parent branch is accepted.
-    record = msgspec.structs.replace(record, run=RunRecord(branch_ids=["other"]))
-    server.stores = [msgspec.structs.replace(server.stores[0], record=record)]
+    hosts.catalog.record = create_branch("own", 100_001)
+    for accepted in record, create_branch("interrupted", 1):
+        server.stores = [msgspec.structs.replace(server.stores[0], record=accepted)]
+        hosts.catalog.merge_reports([server])
+    diverged = create_branch("other", 100_001)
+    server.stores = [msgspec.structs.replace(server.stores[0], record=diverged)]
     with pytest.raises(JobError, match="has diverged"):
         hosts.catalog.merge_reports([server])

@@ -109,4 +109,10 @@ def select_run(stores: list[StoreReader]) -> tuple[list[StoreReader], Generation
         raise CheckpointError(f"{first} and {second} hold checkpoints of different training runs")
     records = [record for record in records if record.history_id not in discarded_ids]
     records = [record for record in records if record.history_id in history_directories] or records
-    return selected, max(records, key=GenerationRecord.get_order, default=None)
+    newest = max(records, key=GenerationRecord.get_order, default=None)
+    if newest and any(map(newest.has_diverged, records)):
+        raise CheckpointError(
+            f"run {newest.history_id} has diverged: two launches continued it on different stores; "
+            "pass only the directories of one of them"
+        )
+    return selected, newest

@@ -112,16 +112,12 @@ class RunRecord(msgspec.Struct, frozen=True):
     threshold_result: ThresholdResult | None = None
     validators: ValidatorRecord | None = None
     branch_ids: list[str] = []
-    """One for each `--resume` that accepted a checkpoint although a store may have a newer one."""
+    """One for each launch that accepted a checkpoint although a store may have a newer one."""
 
     @property
     def first_generation(self) -> int:
         """Of the newest branch. It outranks the generations that only missing stores know."""
         return len(self.branch_ids) * _GENERATIONS_PER_BRANCH
-
-    def has_diverged(self, other: "RunRecord") -> bool:
-        """Return whether neither `branch_ids` is a prefix of the other."""
-        return any(a != b for a, b in zip(self.branch_ids, other.branch_ids, strict=False))
 
     def get_ending(self, checkpoint_id: CheckpointId) -> RunEnding | None:
         return self.ending if self.ending and self.ending.checkpoint_id == checkpoint_id else None
@@ -172,6 +168,20 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
         is_after_base = self.base is None or checkpoint_id > self.base
         return is_after_base and checkpoint_id.generation < self.base_generation
 
+    def may_be_of_other_branch(self, checkpoint_id: CheckpointId) -> bool:
+        """Return whether the checkpoint precedes the newest branch, which may have abandoned it."""
+        is_earlier = checkpoint_id.generation < self.run.first_generation < self.base_generation
+        return is_earlier and checkpoint_id != self.base
+
+    def has_diverged(self, other: "GenerationRecord") -> bool:
+        """Return whether both are of one run, and each has restored a branch that the other lacks.
+
+        A branch whose grant was interrupted has trained nothing, and does not count.
+        """
+        count = get_branch_index(min(self.base_generation, other.base_generation))
+        is_same_run = self.history_id == other.history_id
+        return is_same_run and self.run.branch_ids[:count] != other.run.branch_ids[:count]
+
     def has_undone_call(self, generation: int, step: int) -> bool:
         """Return whether a restore has preceded a script's call. Generation 0 is never undone."""
         return generation > 0 and self.is_abandoned(CheckpointId(generation, step))
@@ -191,6 +201,11 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self.voter_sets) and all(
             voters and not can_save(voters, voters.keys() - store_ids) for voters in self.voter_sets
         )
+
+
+def get_branch_index(generation: int) -> int:
+    """Return the number of `RunRecord.branch_ids` with which `generation` was granted."""
+    return generation // _GENERATIONS_PER_BRANCH
 
 
 def spans_hosts(voters: Voters, store_ids: Collection[str]) -> bool:

@@ -512,11 +512,11 @@ class Catalog:
     def _check_branch(self, member: Member, record: GenerationRecord | None) -> None:
         if self.is_restart_pending or not (record and self.record):
             return
-        if record.history_id == self.record.history_id and record.run.has_diverged(self.run):
+        if record.has_diverged(self.record):
             raise JobError(
                 ExitCode.INVALID_INPUT,
                 f"run {record.history_id} has diverged: {member.peer.name} on host "
-                f"{member.slot.host_id} continued it from another --resume than the coordinator "
+                f"{member.slot.host_id} continued it in another launch than the coordinator "
                 "or another store; move away the data directories of one of them",
             )
 

@@ -3,6 +3,9 @@
 A majority does, unless one of its disks was reverted. server/store_witness.py can rule that out.
 """
 
+from itertools import chain
+from typing import NamedTuple
+
 from ltps.checkpoint.format import CheckpointId
 from ltps.control.clock import get_pre_stall_timeout
 from ltps.control.messages import StoreReport
@@ -12,32 +15,54 @@ from ltps.coordinator.replicas import list_voting_stores
 from ltps.exchange.assignment import ExitCode
 
 
-def check_stores(cluster: Cluster) -> str | None:
-    """Raise while a missing or reverted store may hide a checkpoint. Return a warning, if any."""
-    catalog, servers = cluster.catalog, cluster.servers
+class StoreCheck(NamedTuple):
+    needs_branch: bool = False
+    """Whether a store that takes no part in the launch may hold a newer checkpoint."""
+    warning: str | None = None
+
+
+def check_stores(cluster: Cluster) -> StoreCheck:
+    """Raise while a missing or reverted store may hide a checkpoint."""
+    catalog, servers, request = cluster.catalog, cluster.servers, cluster.run.request
     reports = [report for _, report in list_voting_stores(servers)]
-    is_restart = cluster.run.request.would_discard_run(catalog.run.restart_id)
-    absent_slots = set() if is_restart else set(catalog.count_voters(servers).absent.values())
+    record = None if request.would_discard_run(catalog.run.restart_id) else catalog.record
+    absent_slots = set(catalog.count_voters(servers).absent.values()) if record else set()
     expected_count = cluster.config.cluster.get_server_count()
     missing_count = max(expected_count - len(servers), len(absent_slots))
     state = f"{len(servers)} of {len(servers) + missing_count} servers are running"
     wait_reason = f"{state}; the others may hold the newest checkpoint"
-    if not (is_restart or cluster.run.request.is_resume_forced):
+    if record and not request.is_resume_forced:
         _check_reverted_stores(cluster, reports, wait_reason if missing_count else None)
     witnessed_ids = {report.store_id for report in reports if report.is_witnessed}
-    record, has_majority = catalog.record, catalog.has_majority(servers)
-    is_proven = record and has_majority and record.shows_saved_manifest(witnessed_ids)
-    if not missing_count or is_proven:
-        return None
+    has_majority = catalog.has_majority(servers)
+    if has_majority and catalog.record and catalog.record.shows_saved_manifest(witnessed_ids):
+        return StoreCheck()
+    if not missing_count:
+        intact_ids = {report.store_id for report in reports if not report.lost_manifest_id}
+        has_lost_store = record and not intact_ids.issuperset(chain(*record.voter_sets))
+        # The record of a backup does not name the stores that joined the run later.
+        may_be_backup = record and request.is_resume_forced and request.host_run
+        return StoreCheck(needs_branch=bool(has_lost_store or may_be_backup))
+    if record and len(servers) < expected_count and not request.is_resume_forced:
+        _require_witnesses(reports, wait_reason)
     timeout_s = get_pre_stall_timeout(cluster.config)
     if cluster.clock.now - cluster.declaration_time < timeout_s:
         raise RecoveryBlockedError(f"{wait_reason}, and have {timeout_s:g} s")
-    if record and cluster.run.request.is_resume_forced and not is_restart:
-        catalog.start_branch()
-    return (
+    warning = (
         f"starting after {timeout_s:g} s although only {state}: "
         "the others' stores were not searched for a newer checkpoint"
     )
+    return StoreCheck(record is not None, warning)
+
+
+def _require_witnesses(reports: list[StoreReport], wait_reason: str) -> None:
+    """Raise unless it is known of each used store in `reports` whether its disk was reverted."""
+    if any(item.record and not (item.is_witnessed or item.lost_manifest_id) for item in reports):
+        raise RecoveryBlockedError(
+            f"{wait_reason}, since a reboot or a copy hides whether the running ones were restored "
+            "from a backup; start or replace them, lower cluster.server_count, or pass --resume",
+            ExitCode.CHECKPOINT_LOST,
+        )
 
 
 def _check_reverted_stores(

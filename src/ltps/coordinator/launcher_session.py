@@ -41,6 +41,7 @@ _MAX_ATTEMPT_COUNT = 5
 _PEER_IDS_PER_DATAGRAM = 20
 _UNANSWERED_HEARTBEAT_COUNT = 2
 _MAX_REPEATED_EXIT_COUNT = 64
+_RECORD_REQUEST_NUMBER = -1
 
 
 @dataclass
@@ -76,7 +77,7 @@ class CoordinatorClient(SessionNode):
         """Whether the leader awaits no host's workers."""
         self._completed_indexes: frozenset[int] = frozenset()
         self.located_record: GenerationRecord | None = None
-        """The run's record at the start of the latest download."""
+        """The run's record at the latest `request_record`, or start of a download."""
         self._warm_start = WarmStartProvider(context.config)
         self._exchange = PartExchange(
             context.network, context.executor, self._warm_start.read_range
@@ -161,6 +162,11 @@ class CoordinatorClient(SessionNode):
         if len(self._downloads) == 1:
             self._locate_checkpoint()
 
+    def request_record(self) -> None:
+        """Set `located_record` without a download. A change of the leader drops the request."""
+        if not self._downloads:
+            self._send_to_leader(messages.LocateCheckpoint(_RECORD_REQUEST_NUMBER, None))
+
     def report_scripts(self, completed_indexes: frozenset[int]) -> None:
         """Report that this host's workers have exited."""
         self._completed_indexes |= completed_indexes
@@ -195,6 +201,8 @@ class CoordinatorClient(SessionNode):
             case DrainEnded():
                 self._persistent_messages.pop(DrainRequested, None)
                 self.drain_result = message
+            case messages.CheckpointLocated() if message.number == _RECORD_REQUEST_NUMBER:
+                self.located_record = message.record
             case messages.CheckpointLocated() if message.number == self._request_number:
                 if self._persistent_messages.pop(messages.LocateCheckpoint, None) is None:
                     return

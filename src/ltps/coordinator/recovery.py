@@ -14,7 +14,7 @@ from ltps.checkpoint.parts import get_source_shards
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
-from ltps.coordinator.cold_start import check_stores
+from ltps.coordinator.cold_start import StoreCheck, check_stores
 from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
@@ -52,10 +52,12 @@ class RecoveryAttempt:
         self._spare_servers: list[Member] = []
         self._restoring: list[Member] = []
         self._error: str | None = None
-        self._warning: str | None = None
+        self._store_check = StoreCheck()
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
         self._find_replicas()
+        if self._store_check.needs_branch:
+            self._catalog.start_branch()
         self._record = self._catalog.request_grant(self._servers)
         self.warm_start = WarmStartSelection(cluster, self._record.generation)
 
@@ -121,7 +123,7 @@ class RecoveryAttempt:
             absent = (f"worker:{i}" for i in range(settings.worker_count) if i not in ready)
             raise RecoveryBlockedError(f"waiting for {format_names(absent)} to declare the model")
         if not (membership.has_job_started or self._catalog.has_committed):
-            self._warning = check_stores(cluster)
+            self._store_check = check_stores(cluster)
         cluster.run.accept_launch(self._servers)
         if len(get_active_stores(usable)) < REPLICA_COUNT:
             raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
@@ -260,8 +262,8 @@ class RecoveryAttempt:
                 mtu=placement.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD,
             )
         )
-        if self._warning:
-            self._cluster.events.emit(ModelNotice(self._warning, is_warning=True))
+        if warning := self._store_check.warning:
+            self._cluster.events.emit(ModelNotice(warning, is_warning=True))
         generation = RunningGeneration(self._cluster, placement)
         generation.send_first_assignment(servers, workers)
         return generation

@@ -63,16 +63,21 @@ class BestDirectory:
         self._rescored_step: int | None = None
         if self.score and not self._is_score_outdated and (history_id := self._read_history_id()):
             self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
+            self._reported_score = None  # Its checkpoint may be abandoned, and excel later ones.
+        self._is_branch_unchecked = self.score is not None
+        self._has_requested_record = False
 
     def forget_score(self) -> None:
         """Call it once `--restart` has removed the directory's files."""
         self.score = self._reported_score = self._change = None
-        self._is_score_outdated = False
+        self._is_score_outdated = self._is_branch_unchecked = False
 
     def follow_record(self) -> None:
         if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
             self._is_evaluated_step_unknown = False
             self._pin_checkpoints(score.step, score.step + 1)
+        if self._is_branch_unchecked:
+            self._remove_abandoned_copy()
         if not self._is_enabled or (change := self._client.best_change) is self._change:
             return
         identity = self._client.run_identity
@@ -173,6 +178,31 @@ class BestDirectory:
         if not model_path.exists():
             export_checkpoint(checkpoint, model_path, missed)
         shutil.rmtree(self._download_path, ignore_errors=True)
+
+    def _remove_abandoned_copy(self) -> None:
+        """Remove an earlier launch's best checkpoint if the run has branched off without it."""
+        identity, record = self._client.run_identity, self._client.located_record
+        if not (identity and identity.history_id):
+            return
+        if record is None:
+            if not self._has_requested_record:
+                self._has_requested_record = True
+                self._loop.call_soon(lambda _: self._client.request_record())
+            return
+        self._is_branch_unchecked = False
+        best = record.run.best
+        # The record may lack the copy of release 0.2 or earlier, which is a link.
+        if not self._path.is_symlink() and any(
+            item.history_id == record.history_id
+            and record.may_be_of_other_branch(item.checkpoint_id)
+            and not (best and best.manifest.checkpoint_id == item.checkpoint_id)
+            for item in _list_manifests(self._path)
+        ):
+            self.score = self._change = None
+            try:
+                self._remove_copy()
+            except OSError as error:
+                print_error(f"warning: cannot remove the abandoned {self._path}: {error}")
 
     def _has_download(self, step: int) -> bool:
         change, manifests = self._change, _list_manifests(self._download_path)

@@ -6,7 +6,6 @@ import pytest
 from safetensors.numpy import load_file
 
 from ltps.server.store_witness import get_witness_path
-from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.jobs import run_ltps
 from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, wait_for_exit, write_job
 
@@ -67,11 +66,7 @@ class BackupHosts:
 
 
 @pytest.mark.parametrize(
-    ("names", "flags"),
-    [
-        create_case("plain_launch", "only --resume starts a branch", "ab", [], strict=False),
-        create_case("replaced_host", "no server is missing", "abd", ["--resume"], strict=False),
-    ],
+    ("names", "flags"), [("ab", ["--resume"]), ("abd", ["--resume"]), ("abd", [])]
 )
 def test_returning_host_does_not_replace_the_steps_that_followed_a_backup(jobs, names, flags):
     hosts = BackupHosts(jobs, "ab")
@@ -81,7 +76,6 @@ def test_returning_host_does_not_replace_the_steps_that_followed_a_backup(jobs, 
     assert hosts.run_hosts("abc", 8) == 206
 
 
-@mark_known_issue("DIR/best is matched without its branch", strict=False)
 def test_returning_coordinator_does_not_export_an_abandoned_best_checkpoint(jobs):
     hosts = BackupHosts(jobs, "bc", BEST_SCORE | {"checkpoint.best_threshold": -2})
     hosts.run_hosts("abc", 4)
@@ -90,7 +84,6 @@ def test_returning_coordinator_does_not_export_an_abandoned_best_checkpoint(jobs
     assert hosts.run_hosts("abc", 6) == 2
 
 
-@mark_known_issue("the export does not compare the branches of its stores", strict=False)
 def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs):
     hosts = BackupHosts(jobs, "ab")
     hosts.clear_witnesses()
