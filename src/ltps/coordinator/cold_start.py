@@ -28,6 +28,8 @@ def check_stores(cluster: Cluster) -> StoreCheck:
     record = None if request.would_discard_run(catalog.run.restart_id) else catalog.record
     absent_slots = set(catalog.count_voters(servers).absent.values()) if record else set()
     expected_count = cluster.config.cluster.get_server_count()
+    if catalog.record is None:
+        expected_count = max(expected_count, request.witnessed_server_count)
     missing_count = max(expected_count - len(servers), len(absent_slots))
     state = f"{len(servers)} of {len(servers) + missing_count} servers are running"
     wait_reason = f"{state}; the others may hold the newest checkpoint"

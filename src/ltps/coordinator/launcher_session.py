@@ -98,6 +98,10 @@ class CoordinatorClient(SessionNode):
         return list(self._peers.values())
 
     @property
+    def server_count(self) -> int:
+        return len(self._servers)
+
+    @property
     def is_stopping(self) -> bool:
         """Whether the leader is about to end the job."""
         return self._is_registered and self._reply.is_stopping

@@ -34,6 +34,8 @@ class RunRequest(msgspec.Struct, frozen=True):
     ended_launch_ids: list[str] = []
     sibling_runs: dict[str, str | None] = {}
     """The history ids in this coordinator's other output directories, by path."""
+    witnessed_server_count: int = 0
+    """The servers with which a job in the output directory last saved, since the host's boot."""
     host_run: HostRun | None = None
     """None without a launcher, as in the simulator."""
 

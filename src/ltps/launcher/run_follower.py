@@ -10,6 +10,7 @@ from ltps.launcher.collected_checkpoint import CollectedCheckpoint
 from ltps.launcher.launch import Launch
 from ltps.launcher.output import print_error
 from ltps.launcher.run_trace import format_path, read_trace, update_trace
+from ltps.server.store_witness import record_server_count
 
 
 class RunFollower:
@@ -32,6 +33,7 @@ class RunFollower:
         self._is_accepted = False
         self._traced_history_id: str | None = None
         self._tentative_history_id: str | None = None
+        self._witnessed_step: int | None = None
 
     def follow_run(self, outcome: Outcome | None = None) -> None:
         """Call it periodically, and with the job's `outcome` before any result is written."""
@@ -47,6 +49,8 @@ class RunFollower:
             if not self._is_accepted or history_id != self._traced_history_id:
                 self._write_traces(identity, history_id)
             self._is_accepted = True
+            if self._launch.is_collector and saved_step != self._witnessed_step:
+                self._record_server_count(saved_step)
         if self._results and self.may_change_results(outcome):
             if self._results.is_preserved:
                 self._start_monitor()
@@ -84,6 +88,11 @@ class RunFollower:
         step = max(client.step or 0, client.saved_step or 0)
         is_new_run = self._results is None or not self._results.has_run
         return self._is_accepted and (is_new_run or step > (launch.request.logged_saved_step or 0))
+
+    def _record_server_count(self, saved_step: int | None) -> None:
+        launch, self._witnessed_step = self._launch, saved_step
+        configured_count = launch.connection.config.cluster.get_server_count()
+        record_server_count(launch.output_directory, configured_count, self._client.server_count)
 
     def _accept_run(self, identity: RunIdentity) -> None:
         launch = self._launch

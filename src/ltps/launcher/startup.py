@@ -128,9 +128,13 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         from ltps.launcher.host import HostLauncher
         from ltps.launcher.input_files import add_input_files
         from ltps.launcher.launch import Launch
+        from ltps.server.store_witness import read_server_count
 
     if coordinator_address:
         request = add_input_files(request, record.config, evaluation_sources)
+    if coordinator_address and not (is_whole_cluster or restart_id):
+        count = read_server_count(output_directory, record.config.cluster.get_server_count())
+        request = msgspec.structs.replace(request, witnessed_server_count=count)
     host = _describe_host(record.config, options, request, host_directory)
     host = msgspec.structs.replace(
         host, coordinator_index=coordinator_index, scheduler_restart_id=scheduler_id

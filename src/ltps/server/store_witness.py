@@ -31,6 +31,25 @@ def get_witness_path(store_directory: Path) -> Path:
     return WITNESS_DIRECTORY / compute_checksum([bytes(store_directory.resolve())])[:32]
 
 
+def record_server_count(output_directory: Path, configured_count: int, server_count: int) -> None:
+    """After the loss of a coordinator's disk, nothing else on its host shows further servers."""
+    with contextlib.suppress(OSError):
+        _check_directory(WITNESS_DIRECTORY)
+        _get_count_path(output_directory, configured_count).write_text(str(server_count))
+
+
+def read_server_count(output_directory: Path, configured_count: int) -> int:
+    """Return the count that a job with `cluster.server_count = configured_count` recorded, or 0."""
+    with contextlib.suppress(OSError, ValueError):
+        _check_directory(WITNESS_DIRECTORY)
+        return int(_get_count_path(output_directory, configured_count).read_text())
+    return 0
+
+
+def _get_count_path(output_directory: Path, configured_count: int) -> Path:
+    return get_witness_path(output_directory).with_suffix(f".{configured_count}")
+
+
 class StoreWitness:
     def __init__(self, store_directory: Path) -> None:
         self._path = path = get_witness_path(store_directory)
