@@ -2,7 +2,7 @@
 
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
-from tests.support.scripts import SINGLE_WORKER, wait_for_exit, wait_while_running
+from tests.support.scripts import SINGLE_WORKER, STOP_AT_MARKER, wait_for_exit, wait_while_running
 
 
 def test_job_stops_promptly_although_the_log_disk_of_the_coordinator_is_full(jobs, tmp_path):
@@ -30,3 +30,42 @@ def test_log_of_an_evaluation_is_durable_soon_after_its_end(jobs, tmp_path):
     evaluation = job.wait_for_event("metrics", lambda event: "evaluation" in event["node"])
     job.wait_for_event("step_closed", lambda event: event["time"] > evaluation["time"] + 8)
     assert evaluation["incarnation"] in (tmp_path / "trace").read_text()
+
+
+READ_ERRORS = """
+import contextlib, errno, itertools, os
+
+def fail_periodically(function):
+    call_indexes = itertools.count()
+
+    def call(target, *arguments):
+        path = os.readlink(f"/proc/self/fd/{target}") if isinstance(target, int) else str(target)
+        if "/hosts/" in path and "/logs" in path and os.path.exists(os.environ["FAULT_PATH"]):
+            if next(call_indexes) % 7 == 0:
+                with contextlib.suppress(OSError):
+                    os.mkdir(os.path.join(os.environ["FAULT_PATH"], function.__name__))
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return function(target, *arguments)
+
+    return call
+
+os.pread, os.listdir = fail_periodically(os.pread), fail_periodically(os.listdir)
+"""
+
+
+def test_read_errors_of_logs_lose_no_event(jobs, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(READ_ERRORS)
+    environment = {"PYTHONPATH": str(tmp_path), "FAULT_PATH": str(path := tmp_path / "fault")}
+    script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
+    options = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+    job_file = jobs.write_job(script, {"cluster.worker_count": 1, "transport.encoding": None})
+    job = jobs.start_node(job_file, "output", environment=environment, **options)
+    job.wait_for_step(5)
+    path.mkdir()
+    wait_while_running(job, lambda: len(list(path.iterdir())) == 2)
+    path.rename(tmp_path / "ended")
+    (jobs.directory / "finish").touch()
+    wait_for_exit(job, 60)
+    steps = [event["step"] for event in job.read_events("worker_step")]
+    assert steps == list(range(len(steps))) and job.load_model()["weight"].min() > 5
+    job.verify_logs()

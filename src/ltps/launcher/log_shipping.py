@@ -82,13 +82,12 @@ class LogCollector:
         )
 
     def _append_lines(self, name: str, lines: list[bytes]) -> int:
-        if name not in self._writers:
-            self._writers[name] = SegmentWriter(self._root / name, self._max_bytes)
-        writer = self._writers[name]
         with contextlib.suppress(OSError):  # The shipper sends unacknowledged lines again.
-            writer.append_lines(lines)
-            writer.rotate_if_full()
-        return writer.last_sequence
+            if name not in self._writers:
+                self._writers[name] = SegmentWriter(self._root / name, self._max_bytes)
+            self._writers[name].append_lines(lines)
+            self._writers[name].rotate_if_full()
+        return self._writers[name].last_sequence if name in self._writers else -1
 
 
 class LogShipper:
@@ -139,14 +138,17 @@ class LogShipper:
         """Send the next batch if it is due. `is_finishing` means that no log grows any more."""
         if now < self._timer:
             return self._timer
-        names = [name for name in list_logs(self._directory) if name not in withheld]
+        names: list[str] = []
+        with contextlib.suppress(OSError):  # The next batch repeats a failed read.
+            names = [name for name in list_logs(self._directory) if name not in withheld]
         logs = {name: b"" for name in names if name not in self._readers}
         has_new_logs = bool(logs)
         size = 0
         for name, reader in self._readers.items():
-            if size < SEGMENT_BYTES and (lines := reader.read_lines()):
-                logs[name] = b"\n".join(lines)
-                size += len(logs[name])
+            with contextlib.suppress(OSError):
+                if size < SEGMENT_BYTES and (lines := reader.read_lines()):
+                    logs[name] = b"\n".join(lines)
+                    size += len(logs[name])
         if is_finishing and now - self._refusal_time > SILENCE_TIMEOUT_S:
             logs = {}  # They stay on this host, and a later launch ships them.
         self._timer = math.inf
