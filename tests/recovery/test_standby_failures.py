@@ -171,6 +171,20 @@ def test_standby_replaces_a_leader_that_reaches_only_etcd(jobs, etcd):
     assert standby.load_model()["weight"].min() > 5
 
 
+def test_standby_that_cannot_reach_etcd_keeps_its_worker(jobs, etcd):
+    job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20, "cluster.worker_count": 2})
+    overrides = {"metadata.etcd_endpoints": [f"http://{create_address()}"]}
+    leader, standby = start_coordinators(jobs, job_file, worker_count=1, overrides=overrides)
+    wait_while_running(standby, lambda: "the metadata store failed" in standby.read_output())
+    end_time = time.time() + 25
+    wait_while_running(standby, lambda: time.time() > end_time)
+    (jobs.directory / "finish").touch()
+    for job in leader, standby:
+        wait_for_exit(job, 60)
+        assert job.load_model()["weight"].min() > 5
+    assert len(leader.read_events("generation_started")) == 1
+
+
 def test_job_ends_if_no_coordinator_reaches_the_stores(jobs, etcd):
     """Leaders that kept taking turns would restart the stall timeout forever."""
     job_file = write_job(

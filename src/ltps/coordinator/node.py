@@ -47,7 +47,6 @@ class Coordinator:
         self._last_update = -math.inf
         self._has_input = False
         self._was_flushed = True
-        self._metadata_error_since: float | None = None
         context.network.set_identity(self.identity)
         context.events.set_node_name(self.identity.name)
 
@@ -117,11 +116,8 @@ class Coordinator:
             cluster = Cluster(self._context, leadership, self._clock, self._request)
             self.job = JobController(cluster, leadership)
         if self.job and leadership.holds_lease(now):
-            self._metadata_error_since = None
             timer = self._update_job(self.job, now)
             self._isolation.check_contact(self.job, now)
-        else:
-            self._check_metadata_store(now)
         return min(timer, leadership.poll(now))
 
     def _update_job(self, job: JobController, now: float) -> float:
@@ -139,16 +135,3 @@ class Coordinator:
         if job.may_exit:
             self.outcome = job.job_outcome
         return now + self._clock.tick_interval_s
-
-    def _check_metadata_store(self, now: float) -> None:
-        timeout_s = self._context.config.cluster.stall_timeout_s
-        if self._leadership.error is None:
-            self._metadata_error_since = None
-        elif self._metadata_error_since is None:
-            self._metadata_error_since = now
-        elif now - self._metadata_error_since > timeout_s:
-            reason = (
-                f"the metadata store was unavailable for cluster.stall_timeout_s={timeout_s:g}: "
-                f"{self._leadership.error}"
-            )
-            self.outcome = Outcome(ExitCode.STALLED, reason)
