@@ -69,3 +69,31 @@ def test_read_errors_of_logs_lose_no_event(jobs, tmp_path):
     steps = [event["step"] for event in job.read_events("worker_step")]
     assert steps == list(range(len(steps))) and job.load_model()["weight"].min() > 5
     job.verify_logs()
+
+
+STALLED_WRITES = """
+import os, time
+
+def write_after_stall(*arguments, pwrite=os.pwrite):
+    while os.path.exists(os.environ["FAULT_PATH"]):
+        time.sleep(0.1)
+    return pwrite(*arguments)
+
+os.pwrite = write_after_stall
+"""
+
+
+def test_job_finishes_although_the_log_disk_of_a_worker_stalls(jobs, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(STALLED_WRITES)
+    environment = {"PYTHONPATH": str(tmp_path), "FAULT_PATH": str(path := tmp_path / "fault")}
+    script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
+    job_file = jobs.write_job(script, {"cluster.worker_count": 1, "transport.encoding": None})
+    job = jobs.start_node(job_file, "output", run_coordinator=True, server_count=2)
+    host = jobs.start_node(job_file, "worker", worker_count=1, environment=environment)
+    job.wait_for_step(5)
+    path.touch()
+    (jobs.directory / "finish").touch()
+    wait_for_exit(job, 60)
+    assert job.load_model()["weight"].min() > 5
+    path.unlink()
+    wait_for_exit(host, 60)

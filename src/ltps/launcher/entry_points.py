@@ -91,8 +91,8 @@ class ProcessMain:
             return self._report_crash(error)
 
     def _report_outcome(self, outcome: Outcome) -> int:
-        self._events.close()
         self._launch.reports.send_report(OutcomeReached(self._spec.name, outcome))
+        self._events.close()  # It may block on the disk; the launcher then kills this process.
         return outcome.exit_code
 
     def _report_crash(self, error: Exception) -> int:

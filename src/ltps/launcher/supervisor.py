@@ -44,7 +44,7 @@ BLOCKED_TIMEOUT_COUNT = 0.65
 PROGRESS_TIMEOUT_COUNT = 0.25
 """Failure timeouts without CPU time after which a blocked server no longer counts as running."""
 END_TIMEOUT_COUNT = 3
-"""Failure timeouts that a worker has to learn of the job's end."""
+"""Failure timeouts that a worker has to learn of the job's end, and any process to exit."""
 
 
 @dataclass
@@ -73,6 +73,7 @@ class Process:
     job_stop_reason: str | None = None
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
+    outcome_time: float = math.inf
     return_code: int = 0
 
     @property
@@ -173,6 +174,8 @@ class Supervisor:
         reports = self._launch.reports.wait_for_reports(timeout_s)
         self._clock.advance(time.monotonic())
         for report in reports:
+            if report.name not in self.running:  # Its exit was not awaited.
+                continue
             if isinstance(report, LoopPolled):
                 self.running[report.name].poll_time = self._clock.now
             elif isinstance(report, JobEndReceived):
@@ -198,16 +201,26 @@ class Supervisor:
                 self.running[report.name].finished_index = report.worker_index
             elif isinstance(report, OutcomeReached):
                 self.running[report.name].outcome = report.outcome
+                self.running[report.name].outcome_time = self._clock.now
             else:
                 exited.append(self.running.pop(report.name))
                 exited[-1].return_code = report.return_code
                 self._record_completion(exited[-1])
-        for name, process in self.running.items():
-            if not process.kill_reason and (reason := self._diagnose_hang(process)):
+        for name, process in list(self.running.items()):
+            if self._is_unkillable_worker(process):
+                exited.append(self.running.pop(name))
+                self._record_completion(process)
+            elif not process.kill_reason and (reason := self._diagnose_hang(process)):
                 process.kill_reason = f"killed because {reason}"
                 print_error(f"warning: {name} is {process.kill_reason}")
                 self._fork_servers[process.spec.role].kill_process(name)
         return exited
+
+    def _is_unkillable_worker(self, process: Process) -> bool:
+        """A thread that waits for a hung disk survives SIGKILL. The job's end does not wait."""
+        is_last_worker = process.spec.role == "worker" and "worker" in self._cancelled_roles
+        timeout_count = END_TIMEOUT_COUNT + 1
+        return is_last_worker and self._clock.has_elapsed(process.outcome_time, timeout_count)
 
     def _record_completion(self, process: Process) -> None:
         has_called_exit = process.outcome is None and process.return_code == 0  # `os._exit(0)`.
@@ -248,6 +261,8 @@ class Supervisor:
         )
 
     def _diagnose_hang(self, process: Process) -> str | None:
+        if self._clock.has_elapsed(process.outcome_time, END_TIMEOUT_COUNT):
+            return "it has ended, but cannot close its log"
         if process.poll_time is None or process.has_job_ended:
             return None
         config, is_worker = self._launch.connection.config, process.spec.role == "worker"
