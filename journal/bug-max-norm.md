@@ -31,4 +31,6 @@ one step without batches follows if a checkpoint of that step may have begun.
 
 **Cost.** Such a restore repeats the validation, and the last iteration if the validation is within the loop.
 
+**Limit**, by reading. The final state of a worker whose partition ends early follows its last lookups, which a periodic checkpoint of exactly that step can lack.
+
 **Tests.** The last two of tests/training/test_max_norm.py. `test_periodic_checkpoint_loses_no_renormalized_row` does not depend on the checkpoint's timing, and failed in both forms without the fix.

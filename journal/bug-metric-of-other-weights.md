@@ -34,7 +34,7 @@ which has the documented teacher. It would also refuse a correct call with the m
 **Cause.** Compiled passes run no hook.
 
 **Fix.** With `checkpoint.best_metric`, the compiler's stance is `force_eager` from `model.eval()` or a loop's end until `model.train()`, the next loop or the end of a step.
-`flex_attention`, `torch.cond` and `torch.export` ran under that stance with PyTorch 2.13.
+A stance of the script's own takes precedence. `flex_attention`, `torch.cond` and `torch.export` ran under that stance with PyTorch 2.13.
 
 **Rejected.** A side effect in the traced hook shows that the model ran, but not with which weights. A custom operator would stay in exported graphs.
 

@@ -26,3 +26,6 @@ Each idle step takes a round trip to the coordinator. Steps after it omit no wor
 compare their hyperparameters. Workers that take turns to validate alone select no best checkpoint.
 
 **Tests.** Those on means and thresholds in tests/training/test_complete_data.py.
+
+**Open.** A validation that neither calls `model.eval()` nor runs a forward pass reads an older version on a worker with a shorter partition, and selects nothing, with a warning that names the remedy.
+Nothing marks its start, so only the rejected barrier could precede it, and that would make a worker miss the validations of a script that validates by step. No fix was written. tests/known_issues/test_partial_means.py.

@@ -373,6 +373,9 @@ def test_only_validations_bypass_the_compiled_code(jobs):
                 if index == 0:
                     model.train()
             assert not is_compiled()
+            with torch.compiler.set_stance("force_eager"):
+                model.eval().train()
+                assert not is_compiled()
     assert is_compiled()
     """
     jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))

@@ -10,6 +10,8 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch._dynamo import eval_frame
+from torch._dynamo.decorators import set_stance
 from torch._dynamo.eval_frame import OptimizedModule
 from torch.nn.modules.module import register_module_forward_pre_hook
 from torch.utils.hooks import RemovableHandle
@@ -58,7 +60,7 @@ class ValidationMonitor:
         self._script_signals = StopSignalMonitor()
         self._step_signals = StopSignalMonitor()
         """Since the last step."""
-        self._eager_stance: contextlib.AbstractContextManager[object] | None = None
+        self._eager_stance: set_stance | None = None
         self._pause_start: float | None = None
         self._step_end: float | None = None
         """When the previous step returned, until the next one's first forward pass."""
@@ -82,16 +84,18 @@ class ValidationMonitor:
             cls._hook.remove()
 
     def begin_eager_passes(self) -> None:
-        """A compiled pass runs no hook, so its weights could not be checked."""
-        if self._weights and self._eager_stance is None and self._is_entered():
+        """A compiled pass runs no hook, so its weights could not be checked.
+
+        A stance that the script has set is neither replaced nor ended.
+        """
+        if self._weights and self._is_entered() and eval_frame._stance.stance == "default":
             with contextlib.suppress(RuntimeError):  # The caller is itself compiled.
-                self._eager_stance = torch.compiler.set_stance("force_eager")
+                self._eager_stance = set_stance("force_eager")
 
     def end_eager_passes(self) -> None:
-        if self._eager_stance:
+        if self._eager_stance and self._eager_stance.stance is eval_frame._stance:
             with contextlib.suppress(RuntimeError):
                 self._eager_stance.__exit__(None, None, None)
-                self._eager_stance = None
 
     def begin_pause(self) -> None:
         if self._pause_start is None:
@@ -134,7 +138,7 @@ class ValidationMonitor:
 
     def check_metrics(self, values: dict[str, float]) -> None:
         if self._weights:
-            self._weights.check_metrics(values, are_passes_visible=bool(self._eager_stance))
+            self._weights.check_metrics(values, eval_frame._stance.stance == "force_eager")
 
     def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
