@@ -16,9 +16,9 @@ Now a substitute or a returning worker that gets StopIteration searches backward
 **Cost.** A logarithmic number of `load_batch` calls, once per partition and process.
 
 **What remains.** If the job ends before a substitute or the worker itself has loaded a step past the end, the rest of the absence counts as skipped. Batches were skipped in that case anyway.
-A worker that returns with no step left does not enter its loop; a search there was not tried. tests/known_issues/test_batch_counts.py.
+A worker that returns with no step left does not enter its loop; a search there was rejected without a run: it would load the skipped batches, so one that had killed the worker would fail a trained job. tests/known_issues/test_batch_counts.py.
 
 A model tester of the counts found a false finding beside exact counts: a worker that returned after its partition's end gave "the logs lack up to 71.7% of the steps of worker:1, whose host or log disk failed".
-missing_logs.py expects steps up to the job's end from a successor that has pushed nothing. No fix was tried, for lack of time; the same file has its test.
+missing_logs.py expected steps up to the job's end from a successor that had pushed nothing. It now expects none after a generation's `data_ended`.
 
 **Test.** tests/analysis/test_ended_partitions.py.

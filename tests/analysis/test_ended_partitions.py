@@ -70,3 +70,10 @@ def test_step_that_was_open_at_an_eviction_is_skipped_if_it_closed(stop_step, ex
     account = DataAccount()
     account.get_partition(3).add_dropped_worker(WorkerDropped(1, -1, 3, "ab", 240, 249))
     assert account.count_batches({1: stop_step}, {}, {})[0].skipped_count == expected
+
+
+def test_worker_that_returns_after_its_partitions_end_has_no_missing_logs(jobs):
+    script = SCRIPT.replace("KILL_STEP", "15").replace("120", "400").replace("140", "420")
+    settings = {"job.step_count": None, "sync.loss_limit": 0.6}
+    job = jobs.run_job(write_job(jobs, script, settings))
+    assert "log disk failed" not in str(job.get_report()["verdict"])

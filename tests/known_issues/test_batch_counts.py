@@ -12,11 +12,3 @@ def test_worker_that_is_absent_until_the_last_step_skips_no_batch_after_its_end(
     job = jobs.run_job(write_job(jobs, script, settings))
     skipped_count = (job.load_model()["weight"].ravel()[120:] == 0).sum()
     assert job.get_report()["partition_batches"][1]["skipped_count"] == skipped_count
-
-
-@mark_known_issue("a successor without a batch is expected to log every step", strict=False)
-def test_worker_that_returns_after_its_partitions_end_has_no_missing_logs(jobs):
-    script = SCRIPT.replace("KILL_STEP", "15").replace("120", "400").replace("140", "420")
-    settings = {"job.step_count": None, "sync.loss_limit": 0.6}
-    job = jobs.run_job(write_job(jobs, script, settings))
-    assert "log disk failed" not in str(job.get_report()["verdict"])

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from ltps.analysis.status import count_batches, count_recomputed_steps
+from ltps.analysis.status import count_batches, count_recomputed_steps, count_steps_after_end
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.text import format_names
 
@@ -54,9 +54,10 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
     for index in range(summary.get_setting("cluster", "worker_count") or 0):
         last = last_processes.get(name := f"worker:{index}")
         if last is None or name in damaged_nodes or index in unlogged_workers:
-            step_count = offset + (
-                last.step + 1 if last and last.is_flushed else summary.get_step()
-            )
+            if last and last.is_flushed:
+                step_count = offset + last.step + 1
+            else:  # A successor without a batch logs no step, only the end of its data.
+                step_count = offset + summary.get_step() - count_steps_after_end(summary, index)
             step_count -= _count_steps_without_worker(summary, index)
             fractions[name] = 1 - logged_counts[index] / step_count if step_count > 0 else 0
     has_damaged_server = any(name.startswith("server") for name in damaged_nodes)

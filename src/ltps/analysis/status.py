@@ -136,6 +136,20 @@ def count_logged_skips(summary: JobSummary) -> int:
     )
 
 
+def count_steps_after_end(summary: JobSummary, index: int) -> int:
+    """Count the model's steps that followed a worker's `data_ended`, outside its absences."""
+    if (partition := summary.data.partitions.get(index)) is None:
+        return 0
+    restored_steps, count = _find_restored_steps(summary), 0
+    for generation, span in summary.step_history.generations.items():
+        stop = min(span.stop_step, restored_steps.get(generation, span.stop_step))
+        end = min(stop, partition.end_steps.get(generation, stop))
+        count += stop - end
+        for key, first, last in partition.absences:
+            count -= max(0, min(last, stop) - max(first, end)) if key == generation else 0
+    return count
+
+
 def _find_restored_steps(summary: JobSummary) -> dict[int, int]:
     """Return each generation's first step that a later one has recomputed."""
     spans = summary.step_history.generations
