@@ -432,13 +432,41 @@ class RunTracker:
         ]
         if changed_keys:
             problem = f"{format_names(changed_keys)} changed since step {step} was saved"
-        elif not (self._is_known or was_interrupted or is_moved_extension):
+        elif not (
+            self._is_known or was_interrupted or is_moved_extension or self._has_standby_trace(run)
+        ):
             problem = f"the servers' stores hold step {step} of a run that the output directory of "
             problem += "the coordinator has no trace of"
         else:
             return
         self._membership.argument_digests = []  # Or a host would not learn of the refusal.
         raise JobError.from_outcome(_create_refusal(problem))
+
+    def _has_standby_trace(self, run: RunRecord) -> bool:
+        """Return whether another coordinator's output directory shows a checkpoint of `run`.
+
+        This leader may have missed the earlier launch. Raises while such a host is still absent.
+        """
+        if self.request.host_run is None:
+            return False
+        own, recorded = self.request.host_run.description, run.coordinator_directories
+        own_index = own.coordinator_index or 0
+        if recorded.get(own_index, own.resolved_directory) != own.resolved_directory:
+            return False
+        hosts = [member.registration.host for member in self._membership.get_members("launcher")]
+        if any(
+            host.logged_saved_step is not None and self._catalog.history_id in host.history_ids
+            for host in filter(None, hosts)
+        ):
+            return True
+        present = {own_index, *(host.coordinator_index for host in hosts if host)}
+        if names := [f"coordinator:{index}" for index in recorded if index not in present]:
+            problem = (
+                "the servers' stores hold a run that the leader's output directory has no trace "
+                f"of, and {format_names(names)}, which took part in it, is not running"
+            )
+            raise RecoveryBlockedError(_create_refusal(problem).reason, ExitCode.INVALID_INPUT)
+        return False
 
 
 def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
