@@ -1,11 +1,13 @@
 """What a script decides between its epochs is the same after a restore, or that is refused."""
 
+import os
 import re
 import runpy
 from unittest import mock
 
 import pytest
 
+from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
 from ltps.worker.client import JobEndedError
 from tests.training.scripted_client import ScriptedClient
 
@@ -152,3 +154,68 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         train_batch(loss.item())
 """
     assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})
+
+
+PERSISTENT_VALIDATION = """
+held_out = DataLoader(range(2), num_workers=1, persistent_workers=True)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(5)):
+            train_batch(batch, torch.rand(()).item())
+        if not trainer.is_skipping:
+            list(held_out)
+"""
+
+
+def test_skipped_persistent_loader_keeps_the_random_numbers(tmp_path):
+    assert_exact_restores(tmp_path, PERSISTENT_VALIDATION)
+
+
+PERSISTENT_IN_LOOP = """
+def create_loader():
+    return DataLoader(range(2), shuffle=True, num_workers=1, persistent_workers=True)
+
+held_out = create_loader()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        train_batch(batch, torch.rand(()).item())
+        if batch % 3 == 1 and not trainer.is_skipping:
+            {statement}
+            list(held_out)
+"""
+
+
+@pytest.mark.parametrize("statement", ["pass", "held_out = create_loader()"])
+def test_persistent_loader_draws_as_many_seeds_as_without_a_restore(tmp_path, statement):
+    script = PERSISTENT_IN_LOOP.format(statement=statement)
+    expected = train_script(tmp_path, script, {})
+    for faults in {1: "checkpoint", 3: "rollback"}, {3: "preemption", 4: "preemption"}:
+        assert train_script(tmp_path, script, faults) == expected
+
+
+def test_resume_of_an_edited_script_keeps_the_total_of_its_epoch(tmp_path):
+    edit = f"import os; os.environ[{SOURCE_CRC_VARIABLE!r}] += '1'"
+    with mock.patch.dict(os.environ, {SOURCE_CRC_VARIABLE: "1"}):
+        script = edit + RETURNED_TOTAL
+        expected = train_script(tmp_path, script, {})
+        assert train_script(tmp_path, script, {7: "step_count"}) == expected
+
+
+def test_edited_script_does_not_get_a_total_of_another_structure(tmp_path):
+    script = f"""
+import os
+is_edited = os.environ[{SOURCE_CRC_VARIABLE!r}] != "1"
+os.environ[{SOURCE_CRC_VARIABLE!r}] += "1"
+
+def train_epoch():
+    totals = {{"error" if is_edited else "loss": 0.0}}
+    for batch in trainer.iterate_batches(range(5)):
+        train_batch(batch)
+        totals["error" if is_edited else "loss"] += 1
+    return totals
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    train_epoch()
+"""
+    with mock.patch.dict(os.environ, {SOURCE_CRC_VARIABLE: "1"}):
+        assert len(train_script(tmp_path, script, {3: "step_count"})) == 5

@@ -49,6 +49,22 @@ def test_resume_continues_and_names_an_oversized_result_that_the_script_reads(jo
     assert any("logits after" in problem for problem in job.get_report()["verdict"]["problems"])
 
 
+RESULT_IN_VARIABLE = """
+model, total = UseCounts(1), 1.0
+with Trainer(model, SGD(model.parameters(), 0.3)) as trainer:
+    for target in trainer.iterate_batches(range(1, 6)):
+        logits = model.counts.detach().repeat(100_000)
+        trainer.minimize_loss((model.counts - target).square().sum() / total)
+        if trainer.step_index == 2:
+            wait_for_stop_signal()
+        total += logits[0].item()
+"""
+
+
+def test_resume_keeps_a_large_result_that_reaches_a_variable(jobs):
+    assert_resume_equals_pytorch(jobs, RESULT_IN_VARIABLE, [STOP_SIGNAL])
+
+
 LOOP_VARIABLES = """
 import collections
 

@@ -9,6 +9,7 @@ from torch.utils.data import DataLoader
 
 from ltps.torch.loader_components import list_components
 from ltps.torch.loop_draws import record_validation
+from ltps.torch.persistent_loaders import PersistentLoaders
 from ltps.worker.epoch_calls import get_epoch_calls, trainer_epoch, wrap_set_epoch
 
 _open_passes: list[tuple[int, list[Any]]] = []
@@ -46,7 +47,7 @@ def prepare_components(components: list[Any], epoch: int) -> None:
 @contextlib.contextmanager
 def prepare_nested_loaders(components: list[Any], epoch: int) -> Iterator[None]:
     """Prepare each DataLoader that starts in this block, however a wrapper refers to it."""
-    _wrap_data_loader()
+    wrap_data_loader()
     _open_passes.append((epoch, components))
     try:
         yield
@@ -55,7 +56,7 @@ def prepare_nested_loaders(components: list[Any], epoch: int) -> Iterator[None]:
 
 
 @functools.cache
-def _wrap_data_loader() -> None:
+def wrap_data_loader() -> None:
     method = DataLoader.__iter__
 
     @functools.wraps(method)
@@ -65,7 +66,9 @@ def _wrap_data_loader() -> None:
             components = [item for item in nested if id(item) not in prepared_ids]
             record_script_epochs(components, epoch)
             prepare_components(components, epoch)
-        iterator = method(loader)
+        is_source = _open_passes or "_logged_sampler" in vars(loader)  # Of a LoaderAdapter.
+        loaders = None if is_source else PersistentLoaders.current
+        iterator = loaders.create_iterator(loader, method) if loaders else method(loader)
         record_validation()
         return iterator
 

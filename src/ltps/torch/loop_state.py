@@ -32,7 +32,7 @@ from ltps.worker.node import StepStart
 _MAX_REPETITION_FACTOR = 8
 """A script that accumulates by size may need more copies of the last batch than its step had."""
 _MAX_RESULT_BYTES = 256 << 20
-"""Of all workers' IterationResults, if the script has `state` that they could reach."""
+"""Of all workers' IterationResults, if the script has `state` or variables for them to reach."""
 _MIN_RESULT_BYTES = 64 << 10
 _RESULT_MARGIN_BYTES = 1 << 20
 _EMPTY_STATE = encode_value({}, "state")
@@ -168,7 +168,8 @@ class LoopState:
             return state
         share = _MAX_RESULT_BYTES // self._client.config.cluster.worker_count
         values = decode_value(state.trainer_state)
-        has_state = values["state"] != _EMPTY_STATE
+        has_variables = bool(values["trainer"]["variable_record"]["values"])
+        has_state = values["state"] != _EMPTY_STATE or has_variables
         byte_count = min(free_bytes, share if has_state else _MIN_RESULT_BYTES)
         values["trainer"]["results"] = select_results(byte_count)
         return msgspec.structs.replace(state, trainer_state=encode_value(values, "checkpoint"))
@@ -198,14 +199,15 @@ class LoopState:
         self.end_skipping()
         if self._select_results:
             has_state = self._local_state.copy_user_values()()[0] != _EMPTY_STATE
-            report_lost = self._report_lost_result if has_state else None
+            is_carried = has_state or self.variables.record.values
+            report_lost = self._report_lost_result if is_carried else None
             self._results.restore_results(self._select_results(0), report_lost)
 
     def _report_lost_result(self, path: str) -> None:
         message = (
             f"after the restore of step {self.next_step}, the script read {path} after "
             "trainer.step(). It exceeded the checkpoint's size limit, so it was recomputed with "
-            "the newer weights. If it reaches `state`, reduce it before that call"
+            "the newer weights. If it reaches a later step, reduce it before that call"
         )
         self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
 

@@ -20,8 +20,10 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.logs.table_events import ModelNotice
 from ltps.torch.iteration_results import parameter_storages
+from ltps.torch.loader_epochs import wrap_data_loader
 from ltps.torch.local_state import LocalState
 from ltps.torch.model_settings import ModelSettings
+from ltps.torch.persistent_loaders import SEED_PREFIX, PersistentLoaders
 from ltps.torch.random_state import States, get_generator_state, set_generator_state
 from ltps.torch.script_frames import generate_frames, get_variable, set_variable
 from ltps.torch.script_objects import ObjectState, get_member, get_record_attributes
@@ -61,6 +63,10 @@ class VariableRecord:
     """The count and the source line of each loop that is at another line than the previous one."""
     previous_random_states: States = dataclasses.field(default_factory=dict)
     """At the end of the previous loop, after which the script may have drawn this loop's order."""
+
+    def has_generators(self) -> bool:
+        """Return whether the steps draw from a generator of the script's own."""
+        return not all(name.startswith(SEED_PREFIX) for name in self.random_states)
 
     def select_shared_fields(self) -> Self:
         """Return what also holds for a worker other than the one that saved the record."""
@@ -109,6 +115,8 @@ class VariableMonitor:
         self._batch_iterator_ids: set[int] = set()
         """Of those that yield the Trainer's batches."""
         self._values = VariableValues(self._model)
+        self._loaders = PersistentLoaders()
+        wrap_data_loader()
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
         self._alias_names: set[str] = set()
@@ -183,6 +191,10 @@ class VariableMonitor:
             }.union(*(item.attributes for item in self._objects.values()))
             self._values.restore_values(self._slots, self._loop_count, saved_values, counters)
             values = self._read_values()
+        elif is_comparable and saved.saved_values is not None:
+            saved_values = SavedValues(**saved.saved_values)
+            self._values.restore_results(self._slots, self._loop_count, saved_values)
+            values = self._read_values()
         if is_comparable:
             actual = self._describe_slots(saved.values.keys()) | values
             self._pending_differences = {
@@ -193,11 +205,13 @@ class VariableMonitor:
                 and name not in saved.differences
             }
             self._load_generators(saved.random_states)
+            self._loaders.load_states(saved.random_states)
+        states = {name: get_generator_state(item) for name, item in self._get_generators().items()}
         self.record = VariableRecord(
             self._loop_count,
             values,
             saved.differences,
-            {name: get_generator_state(item) for name, item in self._get_generators().items()},
+            states | self._loaders.get_states(),
             self._settings.get_changes(),
             self._input_crc,
             vars(self._saved_values),

@@ -161,6 +161,24 @@ class VariableValues:
                 slot.assign(result)
                 history.latest = result, self._compute_key(result)
 
+    def restore_results(self, slots: dict[str, Slot], loop_count: int, saved: SavedValues) -> None:
+        """For an edited script: the totals of an epoch cover its trained steps in any version.
+
+        They are skipped if the edit has added a total, or changed the structure of one.
+        """
+        results = {}
+        for name, slot in slots.items():
+            first_value = self._histories[name].first_value
+            if slot.is_result and name in saved.values:
+                if not _has_structure(decode_value(saved.values[name][0]), first_value):
+                    return
+                results[name] = slot
+            elif slot.is_result and isinstance(first_value, int | float) and not first_value:
+                return
+        groups = {slot.group for slot in results.values()}
+        unsaved = {name: item for name, item in saved.unsaved.items() if item[0] in groups}
+        self.restore_values(results, loop_count, SavedValues(saved.values, unsaved), set())
+
     def is_rebuilt_collection(self, name: str, slots: dict[str, Slot]) -> bool:
         """Return whether it has the value that the latest restore has skipped."""
         saved = self._skipped_collections.get(name)
@@ -320,3 +338,13 @@ def _is_guard(value: Any, is_counter: bool) -> bool:
     items = value.values() if isinstance(value, dict) else value
     types = _GUARD_TYPES if isinstance(value, tuple) and not is_counter else _FLAG_TYPES
     return bool(items) and all(isinstance(item, types) for item in items)
+
+
+def _has_structure(saved: Any, first_value: Any) -> bool:
+    """Return whether `saved` can be the result of accumulating into `first_value`."""
+    if isinstance(first_value, dict):
+        return type(saved) is type(first_value) and first_value.keys() <= saved.keys()
+    if isinstance(first_value, _CONTAINER_TYPES):
+        return type(saved) is type(first_value) and len(first_value) in (0, len(saved))
+    is_numeric = isinstance(saved, int | float | np.number | np.ndarray | Tensor)
+    return is_numeric and getattr(saved, "shape", ()) == getattr(first_value, "shape", ())

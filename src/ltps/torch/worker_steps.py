@@ -97,7 +97,7 @@ class WorkerSteps:
             self._schedule.has_edits()
             or record.values
             or record.settings
-            or record.random_states
+            or record.has_generators()
             or (random_states and random_states != GeneratorSet().get_states())
             or not (counters and counters.is_single_loop)
         ):

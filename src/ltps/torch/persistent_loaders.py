@@ -1,0 +1,64 @@
+"""The script's own loaders with `persistent_workers`, which draw a seed only in their first pass.
+
+A resumed script skips that pass, so its next one must take the seed from the checkpoint.
+"""
+
+import itertools
+import weakref
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+import torch
+from torch.utils.data import DataLoader
+
+from ltps.torch.random_state import States, get_generator_state, set_generator_state
+from ltps.torch.script_optimizers import find_other_instances
+
+SEED_PREFIX = "base seed "
+
+
+class PersistentLoaders:
+    current: ClassVar["PersistentLoaders | None"] = None
+
+    def __init__(self) -> None:
+        PersistentLoaders.current = self
+        self._loaders = weakref.WeakValueDictionary[str, DataLoader[Any]]()
+        """Those that have started their processes."""
+        self._states: States = {}
+        """Of the generator from which each of them drew its seed."""
+        self._saved_states: States = {}
+        """Of those that only the earlier run has started."""
+        self._restored_loaders = weakref.WeakSet[DataLoader[Any]]()
+        """Those that existed at the restore. One that a validation builds draws in every run."""
+
+    def create_iterator(self, loader: DataLoader[Any], create: Callable[[Any], Any]) -> Any:
+        if not (loader.persistent_workers and loader.num_workers) or loader._iterator is not None:
+            return create(loader)
+        kind = f"{SEED_PREFIX}{type(loader.dataset).__name__} {loader.batch_size}"
+        names = (f"{kind} {index}" for index in itertools.count())
+        name = next(item for item in names if item not in self._loaders)
+        generator, saved = loader.generator, self._saved_states.pop(name, None)
+        if saved and loader in self._restored_loaders:
+            loader.generator = torch.Generator()
+            set_generator_state(loader.generator, saved)
+        self._loaders[name] = loader
+        self._states[name] = get_generator_state(loader.generator or torch.default_generator)
+        try:
+            return create(loader)
+        finally:
+            loader.generator = generator
+
+    def get_states(self) -> States:
+        return self._saved_states | {name: self._states[name] for name in list(self._loaders)}
+
+    def load_states(self, states: States) -> None:
+        """Load the result of `get_states`, beside which `states` may have other generators."""
+        for name in set(self._loaders) - states.keys():  # A rollback has undone its first pass.
+            self._loaders.pop(name)._iterator = None
+        self._saved_states = {
+            name: state
+            for name, state in states.items()
+            if name.startswith(SEED_PREFIX) and name not in self._loaders
+        }
+        if self._saved_states:
+            self._restored_loaders.update(find_other_instances(DataLoader, ()))
