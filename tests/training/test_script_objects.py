@@ -23,6 +23,12 @@ def compute_weight():
     call_count += 1
     return 1 / call_count
 
+def set_rate(optimizer, step):
+    optimizer.param_groups[0]["lr"] = 0.9**step
+
+def train_step(trainer, output, weight):
+    trainer.minimize_loss(output * weight)
+
 class Annealer:
     def __init__(self):
         self.count = self.logged_count = 0
@@ -45,6 +51,16 @@ class Annealer:
         return {"count": self.count}
     def load_state_dict(self, values):
         self.count = values["count"]
+
+class Scheduler:
+    def __init__(self, optimizer):
+        self.optimizer, self.count = optimizer, 0
+    def update_rate(self):
+        self.count += 1
+        for group in self.optimizer.param_groups:
+            group["lr"] = self.count**-0.5
+    def set_step(self, step):
+        self.optimizer.param_groups[0]["lr"] = 0.9**step
 
 class Sampler:
     def __init__(self):
@@ -125,6 +141,22 @@ LOST_STATES = {
     "item.count by property": {
         "setup": ANNEALER,
         "body": "item.advance(); batch = batch * item.weight",
+    },
+    "scheduler.count": {
+        "setup": "scheduler = library.Scheduler(optimizer)",
+        "body": "scheduler.update_rate()",
+    },
+    "count in a function": {
+        "setup": "count = 0",
+        "body": "library.set_rate(optimizer, count); count += 1",
+    },
+    "count in a method": {
+        "setup": "count, scheduler = 0, library.Scheduler(optimizer)",
+        "body": "scheduler.set_step(count); count += 1",
+    },
+    "count in a step": {
+        "setup": "count = 0",
+        "body": "count += 1\nlibrary.train_step(trainer, model(batch), weight=count)\ncontinue",
     },
     "script_library.call_count": {"body": "batch = batch * library.compute_weight()"},
     "script_library.call_count by name": {
@@ -241,3 +273,28 @@ def test_setting_of_an_edited_script_replaces_the_saved_one(write_script, monkey
     client, _ = train_with_rate(0.3)
     _, model = train_with_rate(0.1, client.checkpoint)
     assert model[2].p == 0.1
+
+
+MANUAL_LOOP = """
+import math, torch, ltps
+
+model, step = torch.nn.Linear(1, 1), 0
+with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters())) as trainer:
+    batches = trainer.iterate_batches(torch.arange(1.0, 7.0)[:, None], math.inf)
+    {}
+        if (batch := next(batches, None)) is None:
+            break
+        trainer.minimize_loss(model(batch) * step)
+        step += 1
+"""
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+def test_for_loop_around_next_is_named_and_a_while_loop_is_restored(tmp_path, faults):
+    (path := tmp_path / "while.py").write_text(MANUAL_LOOP.format("while step < 16:"))
+    expected = train_script(path, {})
+    assert train_script(path, faults) == expected
+    (path := tmp_path / "for.py").write_text(MANUAL_LOOP.format("for step in range(16):"))
+    assert train_script(path, {}) == expected
+    _, [warning] = train_script(path, faults)
+    assert "the script's loop variable step was " in warning

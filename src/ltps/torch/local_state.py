@@ -8,6 +8,7 @@ from typing import Any, Protocol, runtime_checkable
 import safetensors.torch
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.checkpoint.parts import list_changed_buffers
@@ -91,6 +92,9 @@ class LocalState:
             self._managed_ids.update(
                 id(item) for item in self._user_state.values() if item is source
             )
+
+    def list_optimizers(self) -> list[Optimizer]:
+        return list(self._schedule.optimizers)
 
     def list_restored_objects(self) -> list[object]:
         """Return those whose members `restore_state` sets."""

@@ -46,11 +46,16 @@ class CarriedVariable(NamedTuple):
 
 
 @functools.cache
-def find_carried_variables(file_name: str, line: int) -> frozenset[CarriedVariable]:
-    """Return those of the loops around `line`; none if the file has no source."""
+def find_carried_variables(
+    file_name: str, line: int, sinks: frozenset[AccessPath]
+) -> frozenset[CarriedVariable]:
+    """Return those of the loops around `line`; none if the file has no source.
+
+    `sinks` are the objects through which another file's code can train, such as the Trainer.
+    """
     if not (loops := _find_loops(file_name, line)):
         return frozenset()
-    slicer = _Slicer(_parse_file(file_name))
+    slicer = _Slicer(_parse_file(file_name), sinks)
     slicer.slice_block(loops[:1], set())
     uses = slicer.uses_at_loop_head.get(loops[-1], set())
     for statement, later_uses in slicer.later_uses.items():
@@ -65,14 +70,16 @@ def find_carried_variables(file_name: str, line: int) -> frozenset[CarriedVariab
 
 
 @functools.cache
-def find_step_inputs(file_name: str, line: int) -> frozenset[AccessPath]:
+def find_step_inputs(
+    file_name: str, line: int, sinks: frozenset[AccessPath]
+) -> frozenset[AccessPath]:
     """Return the paths from outside the loops around `line` that their bodies train with."""
     if not (loops := _find_loops(file_name, line)) or _has_yield(loops[-1]):
         return frozenset()
     return frozenset(
         path
         for loop in {loops[0], loops[-1]}
-        for path, _ in _Slicer(_parse_file(file_name)).slice_body(loop, set())
+        for path, _ in _Slicer(_parse_file(file_name), sinks).slice_body(loop, set())
     )
 
 
@@ -133,6 +140,15 @@ def list_advanced_iterators(file_name: str, line: int) -> list[AccessPath]:
     return [path for call in calls if call.lineno == line for path in _list_arguments(call, "next")]
 
 
+@functools.cache
+def list_loop_targets(file_name: str, line: int) -> list[AccessPath] | None:
+    """Return those of the `for` loops around `line`; None if it is the header of one."""
+    loops = [loop for loop in _find_loops(file_name, line) if isinstance(loop, ast.For)]
+    if loops and line <= (loops[-1].iter.end_lineno or 0) and not _has_yield(loops[-1]):
+        return None
+    return [path for loop in loops if not _has_yield(loop) for path in _list_targets(loop.target)]
+
+
 def is_in_loop_without_yield(file_name: str, line: int) -> bool:
     """Return whether a generator at `line` consumes that loop's items itself."""
     return any(
@@ -144,7 +160,8 @@ def is_in_loop_without_yield(file_name: str, line: int) -> bool:
 class _Slicer:
     """Its methods map the uses after a statement to those before it. Jumps fall through."""
 
-    def __init__(self, module: ast.Module) -> None:
+    def __init__(self, module: ast.Module, sinks: Set[AccessPath] = frozenset()) -> None:
+        self._sinks = sinks
         self.later_uses: dict[ast.stmt, set[_Use]] = {}
         self.uses_at_loop_head: dict[ast.stmt, set[_Use]] = {}
         self.stores: dict[AccessPath, Store] = {}
@@ -243,7 +260,14 @@ class _Slicer:
             case ast.Return() if self._is_result_used[-1:] != [False]:
                 return True
         has_edit = any({"param_groups", "lr", "grad", "requires_grad"} & {*p[1:]} for p in targets)
-        return has_edit or bool(_list_called_names(statement) & _TRAINING_METHODS)
+        calls = (node for node in ast.walk(statement) if isinstance(node, ast.Call))
+        has_sink = any(
+            _get_path(item.value if isinstance(item, ast.keyword) else item) in self._sinks
+            for call in calls
+            if (_get_path(call.func) or [""])[-1] not in self._functions
+            for item in (call.func, *call.args, *call.keywords)
+        )
+        return has_edit or has_sink or bool(_list_called_names(statement) & _TRAINING_METHODS)
 
 
 @functools.cache

@@ -26,7 +26,12 @@ from ltps.torch.model_settings import ModelSettings
 from ltps.torch.persistent_loaders import SEED_PREFIX, PersistentLoaders
 from ltps.torch.random_state import States, get_generator_state, set_generator_state
 from ltps.torch.script_frames import generate_frames, get_variable, set_variable
-from ltps.torch.script_objects import ObjectState, get_member, get_record_attributes
+from ltps.torch.script_objects import (
+    ObjectState,
+    get_member,
+    get_record_attributes,
+    list_variables,
+)
 from ltps.torch.script_slice import (
     AccessPath,
     CarriedVariable,
@@ -35,6 +40,7 @@ from ltps.torch.script_slice import (
     find_loop_results,
     find_step_inputs,
     list_advanced_iterators,
+    list_loop_targets,
 )
 from ltps.torch.variable_values import SavedValues, Slot, VariableValues
 
@@ -111,6 +117,17 @@ class VariableMonitor:
         self._pending_differences: dict[str, tuple[str, str]] = {}
         """The saved and the actual value of each variable."""
         self._objects: dict[AccessPath, ObjectState] = {}
+        self._schedulers: list[ObjectState] = []
+        """The script's own objects that can change a hyperparameter."""
+        self._sinks: dict[CodeType, frozenset[AccessPath]] = {}
+        """By frame: the paths of the Trainer, the optimizers and the methods of `_schedulers`."""
+        self._loop_targets: dict[CodeType, list[AccessPath]] = {}
+        """By frame, if the script reads the batches with `next`: what its `for` loops count."""
+        self._optimizer_ids = {
+            id(item)
+            for optimizer in local_state.list_optimizers()
+            for item in (optimizer, optimizer.param_groups, *optimizer.param_groups)
+        }
         self._iterators: dict[str, _FirstSight] = {}
         self._batch_iterator_ids: set[int] = set()
         """Of those that yield the Trainer's batches."""
@@ -142,6 +159,13 @@ class VariableMonitor:
             for name, buffer in module._buffers.items()
             if buffer is not None and name not in module._non_persistent_buffers_set
         }
+        self._find_sinks()
+        targets = {
+            frame.f_code: list_loop_targets(frame.f_code.co_filename, line)
+            for frame, line in self.generate_frames()
+        }
+        is_manual = None not in targets.values()
+        self._loop_targets = {code: paths for code, paths in targets.items() if paths and is_manual}
         if self._loop_count == 1:
             dense = (item for item in self._model.parameters() if type(item) is nn.Parameter)
             parameter_storages.update(item.untyped_storage() for item in dense)
@@ -188,7 +212,7 @@ class VariableMonitor:
                 name.partition(" % ")[0]
                 for name, variable in self._variables.items()
                 if variable.store is Store.CUMULATIVE
-            }.union(*(item.attributes for item in self._objects.values()))
+            }.union(*(item.attributes for item in self._list_objects()))
             self._values.restore_values(self._slots, self._loop_count, saved_values, counters)
             values = self._read_values()
         elif is_comparable and saved.saved_values is not None:
@@ -223,7 +247,7 @@ class VariableMonitor:
     def _get_generators(self) -> dict[str, Any]:
         return {
             name: generator
-            for item in self._objects.values()
+            for item in self._list_objects()
             for name, generator in item.generators.items()
             if not self._is_restored_generator(generator)
         }
@@ -287,7 +311,8 @@ class VariableMonitor:
         values: dict[str, str] = {}
         has_objects, self._slots = False, {}
         for frame, line in self.generate_frames():
-            for variable in find_carried_variables(frame.f_code.co_filename, line):
+            location = frame.f_code.co_filename, line, self._sinks.get(frame.f_code, frozenset())
+            for variable in find_carried_variables(*location):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
                 if isinstance(modulus, tuple):
@@ -296,14 +321,18 @@ class VariableMonitor:
                     name, value = f"{name} % {modulus}", value % modulus
                 self._add_value(values, name, value, variable)
                 self._add_variable_slot(frame, variable.path)
-            if not has_objects and (paths := find_step_inputs(frame.f_code.co_filename, line)):
+            if not has_objects and (paths := find_step_inputs(*location)):
                 self._find_objects(frame, paths)
                 has_objects = True
                 for path in paths:
                     self._add_variable_slot(frame, path)
             for path in find_loop_results(frame.f_code.co_filename, line):
                 self._add_variable_slot(frame, path, is_result=True)
-        for item in self._objects.values():
+            for path in self._loop_targets.get(frame.f_code, ()):
+                if type(value := self._resolve_path(frame, path)) is int:
+                    variable = CarriedVariable(path, Store.CUMULATIVE)
+                    self._add_value(values, f"loop variable {path[-1]}", value, variable)
+        for item in self._list_objects():
             for name, (owner, keys) in item.attributes.items():
                 value = functools.reduce(get_member, keys, owner)
                 self._add_value(values, name, value, CarriedVariable(keys, Store.CUMULATIVE))
@@ -357,6 +386,28 @@ class VariableMonitor:
         is_own = type(value).__module__.startswith("ltps.torch")
         is_listed = id(value) in self._restored_ids or id(value) in self._buffer_ids
         return is_own or is_listed or isinstance(value, LRScheduler | Optimizer)
+
+    def _find_sinks(self) -> None:
+        frames = [frame for frame, _ in self.generate_frames()]
+        # The methods of an object that runs the loops are sliced with those.
+        known_ids = {id(frame.f_locals.get("self")) for frame in frames}
+        self._schedulers, self._sinks = [], {}
+        for frame in reversed(frames):
+            sinks = set()
+            for path, item in list_variables(frame.f_globals | dict(frame.f_locals)).items():
+                if id(item) in self._optimizer_ids or type(item).__module__ == "ltps.torch.trainer":
+                    sinks |= {path, (*path, "param_groups")}
+                if self._optimizer_ids.isdisjoint(map(id, get_record_attributes(item).values())):
+                    continue
+                sinks |= {path, *((*path, key) for key in dir(type(item)))}
+                if not (id(item) in known_ids or self._is_managed(item)):
+                    known_ids.add(id(item))
+                    name, scope = ".".join(map(str, path)), frames[0].f_globals
+                    self._schedulers.append(ObjectState(name, item, ("step",), self._model, scope))
+            self._sinks[frame.f_code] = frozenset(sinks)
+
+    def _list_objects(self) -> list[ObjectState]:
+        return [*self._objects.values(), *self._schedulers]
 
     def _find_objects(self, frame: FrameType, paths: frozenset[AccessPath]) -> None:
         previous, self._objects = self._objects, {}
