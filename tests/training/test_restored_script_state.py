@@ -2,7 +2,6 @@
 
 import pytest
 
-from ltps.exchange.assignment import ExitCode
 from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_SIGNAL,
@@ -132,15 +131,14 @@ def test_resume_keeps_variables_outside_state(jobs, script):
     assert_equals_pytorch(jobs, job, script)
 
 
-@pytest.mark.parametrize(
-    ("function", "name"),
-    [("Schedule().get_rate", "rate"), ("lambda step: schedule.get_rate()", "current_rate")],
-)
-def test_change_of_a_variable_that_a_schedule_reads_is_refused(jobs, function, name):
+@pytest.mark.parametrize("function", ["Schedule().get_rate", "lambda step: schedule.get_rate()"])
+def test_resume_keeps_a_variable_that_a_schedule_reads(jobs, function):
     (jobs.directory / "schedule.py").write_text(SCHEDULE_MODULE)
     job_file = write_job(jobs, RATE_VARIABLES.format(function=function), SINGLE_WORKER)
-    job = jobs.run_job(job_file, ExitCode.FAILED)
-    assert f"a scheduler's function reads {name}, which has changed" in job.read_output()
+    run_until_interruption(jobs, job_file, 6)
+    job = jobs.run_job(job_file, overrides={"job.step_count": 10})
+    assert not any("state" in problem for problem in job.get_report()["verdict"]["problems"])
+    assert job.load_model()["counts"].tolist() == [3 * 1.0 + 7 * 0.5]
 
 
 LAST_LOSS = """

@@ -411,6 +411,7 @@ def test_table_in_an_earlier_state_dict_is_refused(tmp_path):
 def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source, monkeypatch):
     def run_script():
         epoch, factor, start_step = 0, 1, None
+        monkeypatch.setitem(globals(), "rate", 1)
         state, options, factors = {"factor": 1}, SimpleNamespace(factor=1, rate=1, loss=0), [1]
 
         def compute_factor(depth):
@@ -440,7 +441,7 @@ def test_variable_of_a_lambda_scheduler_is_restored_or_refused(source, monkeypat
                     monkeypatch.setitem(globals(), "rate", factor)
 
     client = RecordingClient({3: "preemption"})
-    if source in ("state", "epoch"):
+    if source not in ("unset", "product"):
         client.run_script(run_script)
         assert client.list_rates() == [1, 1, 0.5, 0.5, 0.25, 0.25]
     else:

@@ -205,3 +205,42 @@ def test_verdict_keeps_the_variable_of_an_earlier_launch(jobs):
         assert verdict["level"] == expected_level
     [problem] = verdict["problems"]
     assert "activation was a Identity instead of a Tanh" in problem
+
+
+SCHEDULED_SCRIPT = """
+import torch, ltps
+
+model, factor, count = torch.nn.Linear(1, 1), 1, 0
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: factor / (1 + count))
+with ltps.torch.Trainer(model, optimizer, {arguments}) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(6)):
+            trainer.step()
+            {statement}
+"""
+SCHEDULE_CHANGES = [
+    ("scheduler", "factor *= 0.9"),
+    ("scheduler", "if trainer.step_index in (3, 9): factor = 1 / trainer.step_index"),
+    ("scheduler", "if trainer.step_index == 9: factor = 0.5"),
+    ("state=dict(scheduler=scheduler)", "factor *= 0.9; scheduler.step()"),
+]
+
+
+@pytest.mark.parametrize(("arguments", "statement"), SCHEDULE_CHANGES)
+def test_float_that_a_schedule_reads_is_restored(tmp_path, arguments, statement):
+    script = SCHEDULED_SCRIPT.format(arguments=arguments, statement=statement)
+    (path := tmp_path / "train.py").write_text(script)
+    expected_steps, _ = train_script(path, {})
+    assert expected_steps[0] != expected_steps[-1]
+    for faults in FAULTS:
+        assert train_script(path, faults) == (expected_steps, []), faults
+    _, [warning] = train_script(path, {14: "step_count"}, is_edited=True)
+    assert "the script's factor (of scheduler 0, group 0) was " in warning
+
+
+def test_change_of_an_integer_that_a_schedule_reads_is_refused(tmp_path):
+    script = SCHEDULED_SCRIPT.format(arguments="scheduler", statement="count += 1")
+    (path := tmp_path / "train.py").write_text(script)
+    with pytest.raises(RuntimeError, match="function reads count, which has changed"):
+        train_script(path, {})

@@ -8,7 +8,6 @@ from typing import Any, Protocol, runtime_checkable
 import safetensors.torch
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.checkpoint.parts import list_changed_buffers
@@ -93,8 +92,8 @@ class LocalState:
                 id(item) for item in self._user_state.values() if item is source
             )
 
-    def list_optimizers(self) -> list[Optimizer]:
-        return list(self._schedule.optimizers)
+    def get_schedule(self) -> Schedule:
+        return self._schedule
 
     def list_restored_objects(self) -> list[object]:
         """Return those whose members `restore_state` sets."""

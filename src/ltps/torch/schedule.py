@@ -8,6 +8,7 @@ options that the script itself has changed since the start of its first loop.
 
 import contextlib
 import copy
+import functools
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
@@ -20,7 +21,7 @@ from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import GroupSpec, Hyperparameters, ModelSpec, OptimizerKind
 from ltps.tensors.optimizers import find_restriction, select_options
 from ltps.torch.optimizer_monitor import add_monitor, monitors
-from ltps.torch.schedule_variables import Variables, read_schedule_variables
+from ltps.torch.schedule_variables import Variables, find_lost_change, read_schedule_variables
 from ltps.torch.script_optimizers import (
     OPTIMIZER_KINDS,
     RemoteOptimizer,
@@ -359,18 +360,30 @@ class Schedule:
                 f"remove scheduler.step() and changes to its attributes. {_SCHEDULER_ADVICE}"
             )
 
+    def list_variables(self) -> dict[str, tuple[float, Callable[[float], None]]]:
+        """Return the value and the setter of each one of a schedule that a restore must set."""
+        return {
+            key: (float(value), functools.partial(self._set_variable, assign))
+            for key, (_, value, assign) in (self._variables and self._read_variables()).items()
+            if assign and value is not None and not isinstance(value, bool)
+        }
+
+    def _set_variable(self, assign: Callable[[float], None], value: float) -> None:
+        assign(value)
+        self._record_edits()
+        self._recompute_rates()
+
     def _read_variables(self) -> Variables:
         schedulers = (*self.schedulers, *self._script_schedulers)
         members = [member for item in schedulers for member in _list_members(item)]
-        return read_schedule_variables(members, self.saved_objects)
+        return read_schedule_variables(members, schedulers, self.saved_objects)
 
     def _check_variables(self) -> None:
-        if self._variables:
-            for (_, name), _ in self._read_variables().items() ^ self._variables.items():
-                raise RuntimeError(
-                    f"a scheduler's function reads {name}, which has changed, but no checkpoint "
-                    'would restore it; make it an entry of `state`, or change group["lr"]'
-                )
+        if self._variables and (name := find_lost_change(self._variables, self._read_variables())):
+            raise RuntimeError(
+                f"a scheduler's function reads {name}, which has changed, but no checkpoint "
+                'would restore it; make it an entry of `state`, or change group["lr"]'
+            )
 
     def _check_unmodified(self) -> None:
         for optimizer in self._remote_optimizers:

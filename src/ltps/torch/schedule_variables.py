@@ -3,41 +3,69 @@
 import contextlib
 import dis
 import functools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import CodeType, FunctionType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch.optim.lr_scheduler import LambdaLR, LRScheduler
 
 from ltps.torch.script_objects import is_script_module
 
-Variables = dict[tuple[int, str], float | None]
-"""By the id of the function, and by name."""
+
+class ScheduleVariable(NamedTuple):
+    name: str
+    value: float | None
+    assign: Callable[[float], None] | None
+    """None if the rates depend on its earlier values too, so that a restore cannot use it."""
+
+
+Variables = dict[str, ScheduleVariable]
+"""By a key that is the same in every run of the script."""
 
 
 def read_schedule_variables(
-    schedulers: Iterable[LRScheduler], saved_objects: Sequence[object]
+    schedulers: Iterable[LRScheduler],
+    outer_schedulers: Sequence[LRScheduler],
+    saved_objects: Sequence[object],
 ) -> Variables:
-    """Return their numbers, except those that a restore sets.
+    """Return their numbers, except those that a restore sets by other means.
 
     It sets the members of `saved_objects`, and `epoch` by running the script's loop. That does not
     suffice for a MultiplicativeLR whose earlier steps are recomputed.
     """
     values, saved_ids = {}, set(map(id, saved_objects))
-    for scheduler in schedulers:
+    for index, scheduler in enumerate(schedulers):
         is_restorable = isinstance(scheduler, LambdaLR) or id(scheduler) in saved_ids
-        for item in getattr(scheduler, "lr_lambdas", ()):
+        is_assignable = is_restorable and scheduler in outer_schedulers
+        for group_index, item in enumerate(getattr(scheduler, "lr_lambdas", ())):
             saved_ids.add(id(item))  # A scheduler's state_dict has a callable object's attributes.
-            for name, owner, value in _generate_variables(item, set()):
+            for name, owner, value, assign in _generate_variables(item, set()):
                 is_epoch = name.rpartition(".")[2] == "epoch"
                 is_restored = is_restorable and (is_epoch or id(owner) in saved_ids)
                 if isinstance(value, int | float | None) and not is_restored:
-                    values[id(item), name] = value
+                    key = f"{name} (of scheduler {index}, group {group_index})"
+                    while key in values:  # Another function has a variable of that name.
+                        key += "'"
+                    values[key] = ScheduleVariable(name, value, assign if is_assignable else None)
     return values
 
 
-def _generate_variables(target: Any, visited: set[object]) -> Iterator[tuple[str, object, Any]]:
-    """Yield the name, the container and the value of each variable, and of its named members.
+def find_lost_change(initial: Variables, current: Variables) -> str | None:
+    """Return the name of a changed one that is no float: a flag or an index may guard a branch."""
+    for key in initial.keys() ^ current.keys():
+        return (initial | current)[key].name
+    for key, (name, value, assign) in current.items():
+        first_value = initial[key].value
+        was_number = first_value is not None and not isinstance(first_value, bool)
+        if value != first_value and not (assign and was_number and isinstance(value, float)):
+            return name
+    return None
+
+
+def _generate_variables(
+    target: Any, visited: set[object]
+) -> Iterator[tuple[str, object, Any, Callable[[float], None]]]:
+    """Yield the name, container, value and setter of each variable, and of its named members.
 
     That includes the variables of the script's functions and methods that `target` names.
     """
@@ -51,19 +79,28 @@ def _generate_variables(target: Any, visited: set[object]) -> Iterator[tuple[str
     visited.add(function)
     code = function.__code__
     variables = {name: function.__globals__.get(name) for name in _list_global_names(code)}
-    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+    cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
+    for name, cell in cells.items():
         with contextlib.suppress(ValueError):  # It is unassigned.
             variables[name] = cell.cell_contents
     if isinstance(target, MethodType) and code.co_argcount:
         variables[code.co_varnames[0]] = target.__self__
     for name, value in variables.items():
-        yield name, None, value
+        owner, key = (
+            (cells[name], "cell_contents") if name in cells else (function.__globals__, name)
+        )
+        yield name, None, value, functools.partial(_set_member, owner, key)
         callees = [value]
         members = dict(enumerate(value[:2])) if isinstance(value, list) else value
         members = members if isinstance(members, dict) else getattr(value, "__dict__", {})
         for key in (*code.co_names, *code.co_consts):
             if key in members:
-                yield f"{name}.{key}", value, members[key]
+                yield (
+                    f"{name}.{key}",
+                    value,
+                    members[key],
+                    functools.partial(_set_member, value, key),
+                )
                 callees.append(members[key])
             elif isinstance(method := getattr(type(value), str(key), None), FunctionType):
                 callees.append(MethodType(method, value))
@@ -73,6 +110,13 @@ def _generate_variables(target: Any, visited: set[object]) -> Iterator[tuple[str
                 inner.__globals__ is function.__globals__ or is_script_module(inner.__module__)
             ):
                 yield from _generate_variables(callee, visited)
+
+
+def _set_member(owner: Any, key: Any, value: float) -> None:
+    if isinstance(owner, list | dict):
+        owner[key] = value
+    else:
+        setattr(owner, key, value)
 
 
 @functools.cache

@@ -105,6 +105,7 @@ class VariableMonitor:
         """That of the Trainer's `with` block. Its callers' loops are not part of the job."""
         self._model = local_state.model
         self._model_parameter_ids = set(map(id, self._model.parameters()))
+        self._schedule = local_state.get_schedule()
         self._restored_ids = set(map(id, local_state.list_restored_objects()))
         self._input_crc = input_crc
         self._is_restored_generator = is_restored_generator
@@ -125,7 +126,7 @@ class VariableMonitor:
         """By frame, if the script reads the batches with `next`: what its `for` loops count."""
         self._optimizer_ids = {
             id(item)
-            for optimizer in local_state.list_optimizers()
+            for optimizer in self._schedule.optimizers
             for item in (optimizer, optimizer.param_groups, *optimizer.param_groups)
         }
         self._iterators: dict[str, _FirstSight] = {}
@@ -340,6 +341,9 @@ class VariableMonitor:
                 self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
             for name, owner, keys in item.inputs:
                 self._add_slot(name, Slot(owner, lambda _: None, name), keys)
+        for name, (value, assign) in self._schedule.list_variables().items():
+            self._slots[name] = Slot(value, assign)
+            self._variables[name] = CarriedVariable((name,), Store.CUMULATIVE)
         return values
 
     def _describe_slots(self, other_names: Collection[str]) -> dict[str, str]:
