@@ -4,8 +4,10 @@
 
 **Symptom.** The code after a `load_batch` loop failed once. The rerun raised NameError at `print(batch)`, although the launcher had said that the same command runs that code again.
 
-**Cause.** The job is at `job.step_count`, so the rerun's loop has no iteration and never assigns its variable.
+**Cause.** The job is fully trained, so the rerun's loop had no iteration and never assigned its variable. Only a script's own epoch loop got a skipped batch.
 
-**Open.** No fix was tried, for lack of time. A script can assign the variable before its loop.
+**Fix.** A script's only loop gets one too: a function's last batch, or an iterable's first. Its changes to `state` and buffers are undone.
 
-**Test.** `test_rerun_of_the_final_code_has_the_loop_variable` in tests/known_issues/test_repeated_failures.py, an expected failure.
+**Cost.** One batch is loaded and computed. A script that ignores `is_skipping` repeats that iteration's other effects.
+
+**Test.** tests/training/test_rerun_variables.py.

@@ -23,12 +23,17 @@ Results were named by their path from each frame, so a helper's reference to a l
 
 **Cost.** Each step walks the script's variables, and copies new arrays of up to 64 KiB. A mid-iteration checkpoint of a script with `state` can hold a step's tensors.
 
-**Not fixed** (`tests/known_issues/test_inexact_resumes.py`; no attempt was made, for lack of time).
-A persistent validation loader draws its base seed once per process.
+**Later fixes** (`test_epoch_decisions.py`, `test_restored_script_state.py`). None has a measured cost, except that more checkpoints hold a step's tensors.
+
+| How it showed | Fix |
+|---|---|
+| A skipped validation loader with `persistent_workers` drew its base seed in a later epoch, which shifted all random numbers | The generator state of that draw is saved. A loader that existed at the restore draws from it; one that each validation builds draws as before |
+| An edited script restarted the total that its epoch returns | Such totals are restored in any version of the script, unless it adds one or changes their structure |
+| A result above 64 KiB that reached a variable, in a script without `state`, was silently recomputed | Such a script has the limit and the warning of one with `state` |
+
+**Not fixed** (`tests/known_issues/test_inexact_resumes.py`).
 A value that is derived from the initial weights cannot be told from one that is derived from the data or the settings, which a resume may change.
 An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.
-
-The finder's script for hidden variables also changes what a LambdaLR reads, so its job now stops at that change, also without a restore.
 
 **Regressions**, found by a reviewing model. A restored flag or cache key kept its branch from registering a hook or refilling a buffer, which gave wrong weights silently.
 A differing integer, flag or string that is no counter now prevents the restore of its group. A tensor whose `grad` the script may read is not replaced,
@@ -50,7 +55,5 @@ left out, containers are copied before they are read, and `requires_grad` is kep
   but the second shifts every later epoch. Comparing only the position's own loop was rejected: after a missed `break`, that can be the right line in the wrong epoch.
 - A phase whose `break` follows a skipped validation is refused. The earlier result was the wrong phase.
 - A rollback of a `StatefulDataLoader` with random loader processes reloads the epoch: 631 loads instead of 363 in a job of 320 samples. Otherwise its augmentations would differ.
-
-An edited script also starts an epoch's returned total again, without a warning (`test_inexact_resumes.py`).
 
 Three more regressions are in [bug-restored-aliases.md](bug-restored-aliases.md).
