@@ -1,15 +1,20 @@
 # A restore restarted counters that the slice did not see
 
-**Found by** an independent model tester of the client. Each case ended with other weights and the verdict `good`. The tests are in `tests/training/test_script_objects.py`.
+**Found by** an independent model tester of the client. Each case ended with other weights and the verdict `good`. The tests are in `test_script_objects.py`, `test_epoch_decisions.py` and `test_restored_script_state.py` of `tests/training`.
 
 | How it showed | The slice's assumption | Fix |
 |---|---|---|
 | `utils.adjust_learning_rate(optimizer, global_step)`, or `utils.train_step(trainer, beta=...)` | A call of another file's function trains nothing | It may, if an argument's value is the Trainer or an optimizer |
 | A Noam scheduler class of the script's own | An object matters only if a loss reads it | One that holds an optimizer is sliced like the others |
 | `for step in range(N): next(batches)` trained N more steps | A `for` target has its earlier value again | If no loop's header reads the batches, integer targets are compared, and the verdict names them |
+| `if global_step % 10 == 0` moved the validations, also between workers | Only the tests around a step matter | So do those around `average_metrics` |
+| An epoch's partial total became the best score; a counter that `model.set_step` or `scheduler.step` gets started again | Such an argument is only logged | It is restored like a returned total, so without a warning if that fails |
+| A returned `AverageMeter` started again | A result is a plain value | Its attributes are restored |
 
 **Rejected.** Counting every unknown call as training would make each logged total an input, so that jobs would stop being stateless and edited scripts would fail their gate.
 Restoring every number that changes in each step would restore an index without its list.
 The `range` iterator is on the frame's stack, where it cannot be advanced. Refusing that loop would also stop one whose count is only an upper bound.
 
 **Cost.** A value that is only logged by a function which also gets the Trainer counts as an input. The variables of each frame are listed once per loop.
+
+**Open.** `group.update(lr=rates[step])` still hides `step`: `group` has no value when the loop starts, and recognizing the keyword would be one more pattern (`tests/known_issues/test_inexact_resumes.py`).

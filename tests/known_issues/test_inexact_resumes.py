@@ -2,6 +2,7 @@
 
 from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
+from tests.training.test_epoch_decisions import train_script
 from tests.training.test_restored_script_state import OVERSIZED_RESULT
 
 INITIAL_LOSS = """
@@ -22,3 +23,20 @@ def test_resume_keeps_a_value_that_the_initial_weights_gave(jobs):
 def test_resume_keeps_an_oversized_result_that_reaches_the_state(jobs):
     script = OVERSIZED_RESULT.format(statement='state["total"] += logits[0].item()')
     assert_resume_equals_pytorch(jobs, script, [STOP_SIGNAL])
+
+
+UPDATED_GROUP = """
+count = 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        for group in optimizer.param_groups:
+            group.update(lr=0.5**count)
+        train_batch(batch)
+        count += 1
+"""
+
+
+@mark_known_issue("the slice does not know that `group` is one of the optimizer's")
+def test_resume_keeps_a_counter_that_updates_a_group(tmp_path):
+    expected = train_script(tmp_path, UPDATED_GROUP, {})
+    assert train_script(tmp_path, UPDATED_GROUP, {5: "step_count"}) == expected

@@ -68,3 +68,20 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_rollback_of_a_stateful_loader_does_not_reload_the_epoch(tmp_path):
     train_script(tmp_path, RANDOM_PROCESSES, {10: "checkpoint", 12: "rollback"})
     assert (tmp_path / "train.py.loads").read_text().split().count("5") == 1
+
+
+FROZEN_TABLE = """
+model.table = torch.nn.Embedding.from_pretrained(torch.zeros(100_000, 200, dtype=torch.bfloat16))
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(2)):
+        train_batch(batch)
+"""
+
+
+@mark_known_issue("it stays on the workers, and counts as a buffer")
+def test_large_frozen_bfloat16_parameter_is_accepted(tmp_path):
+    try:
+        steps = train_script(tmp_path, FROZEN_TABLE, {})
+    except ValueError as error:
+        raise AssertionError(error) from None
+    assert len(steps) == 2

@@ -69,6 +69,71 @@ with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as tra
     for epoch in range(6):
         scheduler.step(train_epoch())
 """
+RETURNED_METER = """
+class AverageMeter:
+    def __init__(self):
+        self.total, self.count, self.mean = 0, 0, 0
+
+    def update(self, value):
+        self.total += value
+        self.count += 1
+        self.mean = self.total / self.count
+
+def train_epoch():
+    losses = AverageMeter()
+    for batch in trainer.iterate_batches(range(5)):
+        train_batch(batch)
+        losses.update(batch + 0.5)
+    return losses.mean
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        optimizer.param_groups[0]["lr"] = train_epoch()
+"""
+SCHEDULER_ARGUMENT = """
+scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
+with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(5)):
+            train_batch(batch)
+            count += 1
+            scheduler.step(count / 5)
+"""
+MODEL_METHOD = """
+class Network(torch.nn.Linear):
+    def set_step(self, step):
+        self.temperature = 1 + step / 10
+
+model, count = Network(1, 1), 0
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        model.set_step(count)
+        train_batch(model.temperature)
+        count += 1
+"""
+OTHER_SCHEDULER = """
+class Scheduler:
+    __module__ = "numpy.installed"
+
+    def __init__(self, optimizer):
+        self.optimizer = optimizer
+        optimizer.param_groups[0]["initial_lr"] = 0.5
+
+setattr(Scheduler, "set_step", lambda self, step: self.optimizer.param_groups[0].update(lr=step))
+scheduler, count = Scheduler(optimizer), 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        scheduler.set_step(count := count + 1)
+        train_batch(batch)
+"""
+PROGRESS_BAR = """
+from tqdm import tqdm
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        for batch in trainer.iterate_batches(tqdm(DataLoader(range(12)), mininterval=0)):
+            train_batch(batch)
+"""
 LOADER_IN_STATE = """
 loader = StatefulDataLoader(range(5))
 state = {"loader": loader, "total": 0}
@@ -122,6 +187,11 @@ SCRIPTS = {
     "phases": PHASES.format(condition="True"),
     "stopping_object": STOPPING_OBJECT,
     "returned_total": RETURNED_TOTAL,
+    "returned_meter": RETURNED_METER,
+    "scheduler_argument": SCHEDULER_ARGUMENT,
+    "model_method": MODEL_METHOD,
+    "other_scheduler": OTHER_SCHEDULER,
+    "progress_bar": PROGRESS_BAR,
     "loader_in_state": LOADER_IN_STATE,
     "process_augmentation": PROCESS_AUGMENTATION,
     "zipped_loader": ZIPPED_LOADER,

@@ -1,5 +1,7 @@
 """A resumed script must continue with the learning rates and variables that it had."""
 
+import re
+
 import pytest
 
 from tests.support.scripts import (
@@ -175,3 +177,29 @@ with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
 )
 def test_unchanged_script_resumes(jobs, script, interruption):
     assert_resume_equals_pytorch(jobs, script, [interruption])
+
+
+REPORTED_MEANS = """
+model, count = UseCounts(1), 0
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for epoch in range(2):
+        total = 0.0
+        for batch in trainer.iterate_batches(range(5)):
+            trainer.minimize_loss(model(0))
+            total += batch
+            count += 1
+            if count % 4 == 0:
+                trainer.average_metrics({"step": trainer.step_index})
+                print("validated step", trainer.step_index)
+        if not trainer.is_skipping:
+            trainer.average_metrics({"total": total})
+            print("reported total", total)
+"""
+
+
+def test_resume_reports_the_same_means_at_the_same_steps(jobs):
+    job_file = write_job(jobs, REPORTED_MEANS, SINGLE_WORKER)
+    run_until_interruption(jobs, job_file, 7)
+    output = jobs.run_job(job_file).read_output()
+    assert re.findall(r"validated step (\d+)", output)[-1:] == ["7"]
+    assert re.findall(r"reported total (\S+)", output)[-1:] == ["10.0"]

@@ -142,7 +142,9 @@ class EpochReader:
             self._source_state = self._previous_source_state
             self._digest = self._reads[0].previous_digest
         self._reads.clear()
+        self._record_attributes(is_by_script=True)
         self._iterator, self._is_exhausted = iter(()), True
+        self._record_attributes(is_by_script=False)  # A generator's `finally` block has run.
 
     def _discard_outdated_reads(self, batches: list[Any]) -> None:
         """The script may have changed the list since it was read ahead."""

@@ -399,8 +399,8 @@ class Schedule:
                 raise ValueError(f"the optimizer of {name} is not in `optimizers`")
         scheduled = [item.optimizer for item in (*self.schedulers, *self._script_schedulers)]
         for optimizer in self.optimizers:
-            groups = optimizer.param_groups
-            if optimizer not in scheduled and any("initial_lr" in group for group in groups):
+            # "initial_lr" is no proof: it may be the script's own key, or another library's.
+            if optimizer not in scheduled and hasattr(optimizer.step, "_wrapped_by_lr_sched"):
                 self._refuse_unknown_scheduler("learning rate", optimizer)
 
     def _refuse_unknown_scheduler(self, kind: str, optimizer: Optimizer) -> NoReturn:

@@ -45,15 +45,6 @@ def get_record_attributes(value: object) -> dict[str, Any]:
     return getattr(value, "__dict__", {}) if is_own and not isinstance(value, type) else {}
 
 
-def list_variables(variables: Scope) -> dict[AccessPath, Any]:
-    """Return `variables`, and the attributes of those that are the script's own objects."""
-    return {(name,): value for name, value in variables.items()} | {
-        (name, key): item
-        for name, value in variables.items()
-        for key, item in list(get_record_attributes(value).items())
-    }
-
-
 class ObjectState:
     """What the result of using an object depends on, in it and in the objects that it uses."""
 

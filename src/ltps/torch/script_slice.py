@@ -222,8 +222,8 @@ class _Slicer:
         called_names = _list_called_names(statement)
         for path, store in () if called_names & _CLOCK_FUNCTIONS else stores.items():
             self._add_store(path, store)
-        # The tests around a step matter, but the argument of `trainer.step` is only logged.
-        self._statement_count += "step" in called_names
+        # The tests around these calls matter, but no later step depends on their arguments.
+        self._statement_count += bool({"step", "average_metrics"} & called_names)
         if len(self._is_result_used) < _MAX_CALL_DEPTH:
             for name in sorted(called_names & self._functions.keys()):
                 uses = self.slice_call(self._functions[name], uses, is_in_slice, own_uses)
@@ -264,8 +264,8 @@ class _Slicer:
         has_sink = any(
             _get_path(item.value if isinstance(item, ast.keyword) else item) in self._sinks
             for call in calls
-            if (_get_path(call.func) or [""])[-1] not in self._functions
             for item in (call.func, *call.args, *call.keywords)
+            if item is call.func or (_get_path(call.func) or [""])[-1] not in self._functions
         )
         return has_edit or has_sink or bool(_list_called_names(statement) & _TRAINING_METHODS)
 

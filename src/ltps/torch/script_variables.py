@@ -30,8 +30,8 @@ from ltps.torch.script_objects import (
     ObjectState,
     get_member,
     get_record_attributes,
-    list_variables,
 )
+from ltps.torch.script_sinks import Sinks, find_sinks
 from ltps.torch.script_slice import (
     AccessPath,
     CarriedVariable,
@@ -50,6 +50,7 @@ _MODULE_SAMPLE_SIZE = 8
 """Likewise for a module's parameters, and for its buffers."""
 _MAX_TEXT_LENGTH = 64
 _MAX_SITE_COUNT = 256
+_RESULT_GROUP = "return"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -120,15 +121,9 @@ class VariableMonitor:
         self._objects: dict[AccessPath, ObjectState] = {}
         self._schedulers: list[ObjectState] = []
         """The script's own objects that can change a hyperparameter."""
-        self._sinks: dict[CodeType, frozenset[AccessPath]] = {}
-        """By frame: the paths of the Trainer, the optimizers and the methods of `_schedulers`."""
+        self._sinks: dict[CodeType, Sinks] = {}
         self._loop_targets: dict[CodeType, list[AccessPath]] = {}
         """By frame, if the script reads the batches with `next`: what its `for` loops count."""
-        self._optimizer_ids = {
-            id(item)
-            for optimizer in self._schedule.optimizers
-            for item in (optimizer, optimizer.param_groups, *optimizer.param_groups)
-        }
         self._iterators: dict[str, _FirstSight] = {}
         self._batch_iterator_ids: set[int] = set()
         """Of those that yield the Trainer's batches."""
@@ -312,8 +307,9 @@ class VariableMonitor:
         values: dict[str, str] = {}
         has_objects, self._slots = False, {}
         for frame, line in self.generate_frames():
-            location = frame.f_code.co_filename, line, self._sinks.get(frame.f_code, frozenset())
-            for variable in find_carried_variables(*location):
+            sinks = self._sinks.get(frame.f_code, Sinks())
+            location = frame.f_code.co_filename, line, sinks.of_steps
+            for variable in (variables := find_carried_variables(*location)):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
                 if isinstance(modulus, tuple):
@@ -327,7 +323,9 @@ class VariableMonitor:
                 has_objects = True
                 for path in paths:
                     self._add_variable_slot(frame, path)
-            for path in find_loop_results(frame.f_code.co_filename, line):
+            results = find_carried_variables(*location[:2], sinks.of_steps | sinks.of_results)
+            result_paths = {item.path for item in results} - {item.path for item in variables}
+            for path in result_paths | find_loop_results(frame.f_code.co_filename, line):
                 self._add_variable_slot(frame, path, is_result=True)
             for path in self._loop_targets.get(frame.f_code, ()):
                 if type(value := self._resolve_path(frame, path)) is int:
@@ -358,7 +356,7 @@ class VariableMonitor:
         self, frame: FrameType, path: AccessPath, is_result: bool = False
     ) -> None:
         assign = functools.partial(set_variable, frame, path[0])
-        slot = Slot(get_variable(frame, path[0]), assign, "return" * is_result, is_result)
+        slot = Slot(get_variable(frame, path[0]), assign, _RESULT_GROUP * is_result, is_result)
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
@@ -378,7 +376,8 @@ class VariableMonitor:
             name = f"{name}.{key}"
             slot = slot._replace(value=member, assign=functools.partial(_set_member, owner, key))
         else:  # The script passes the whole object on.
-            if not (slot.group or callable(slot.value) or self._is_managed(slot.value)):
+            is_member = slot.group not in ("", _RESULT_GROUP)
+            if not (is_member or callable(slot.value) or self._is_managed(slot.value)):
                 for key in list(get_record_attributes(slot.value)):
                     self._add_slot(name, slot._replace(group=name), (key,))
         # An attribute such as `model.auxiliary_loss` comes from the step's own forward pass.
@@ -393,22 +392,15 @@ class VariableMonitor:
 
     def _find_sinks(self) -> None:
         frames = [frame for frame, _ in self.generate_frames()]
-        # The methods of an object that runs the loops are sliced with those.
         known_ids = {id(frame.f_locals.get("self")) for frame in frames}
-        self._schedulers, self._sinks = [], {}
-        for frame in reversed(frames):
-            sinks = set()
-            for path, item in list_variables(frame.f_globals | dict(frame.f_locals)).items():
-                if id(item) in self._optimizer_ids or type(item).__module__ == "ltps.torch.trainer":
-                    sinks |= {path, (*path, "param_groups")}
-                if self._optimizer_ids.isdisjoint(map(id, get_record_attributes(item).values())):
-                    continue
-                sinks |= {path, *((*path, key) for key in dir(type(item)))}
+        optimizers, scope = self._schedule.optimizers, frames[0].f_globals if frames else {}
+        self._sinks = {item.f_code: find_sinks(item, optimizers, known_ids) for item in frames}
+        self._schedulers = []
+        for sinks in reversed(self._sinks.values()):
+            for name, item in sinks.schedulers.items():
                 if not (id(item) in known_ids or self._is_managed(item)):
                     known_ids.add(id(item))
-                    name, scope = ".".join(map(str, path)), frames[0].f_globals
                     self._schedulers.append(ObjectState(name, item, ("step",), self._model, scope))
-            self._sinks[frame.f_code] = frozenset(sinks)
 
     def _list_objects(self) -> list[ObjectState]:
         return [*self._objects.values(), *self._schedulers]
