@@ -22,4 +22,8 @@ Its nodes now count as components, so their generators are restored, and a state
 
 **Open**, found by a model that audited the tests. In three cases, a resume with two swapped samples still trains one twice and the other never, and exits with 0. A lost worker of a stateless job takes its digest
 since the last checkpoint with it. A stateful source is compared in its last batch only if the script has edited its state, or if its replay raises; refusing those would refuse unchanged data too.
-No further fix was tried. tests/known_issues/test_uncompared_batches.py.
+The tests are in tests/known_issues/test_uncompared_batches.py.
+
+**Failed attempt.** A rejoining worker reloaded and digested its batches since the checkpoint. That refused the swapped samples, but the other worker of a stateless job then paused for 10.5 s
+after 100 steps of 0.1 s each, and would pause for up to `checkpoint.interval_s` after every lost worker. It was undone.
+A source whose replay raises cannot show its earlier batches at all. An edited state would need a log of the edits, which is another checkpoint format.

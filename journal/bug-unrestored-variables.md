@@ -33,6 +33,7 @@ Results were named by their path from each frame, so a helper's reference to a l
 
 **Not fixed** (`tests/known_issues/test_inexact_resumes.py`).
 A value that is derived from the initial weights cannot be told from one that is derived from the data or the settings, which a resume may change.
+Saving every float of the first loop passed that test, but a resume with `job.step_count` raised from 6 to 12 then silently kept `12 / step_count`, and trained 24 instead of 18. That attempt was undone.
 An edited script, a module, an iterator and a large value still get a warning instead of a restore or a refusal.
 
 **Regressions**, found by a reviewing model. A restored flag or cache key kept its branch from registering a hook or refilling a buffer, which gave wrong weights silently.
