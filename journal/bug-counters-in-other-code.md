@@ -8,7 +8,7 @@
 | A Noam scheduler class of the script's own | An object matters only if a loss reads it | One that holds an optimizer is sliced like the others |
 | `for step in range(N): next(batches)` trained N more steps | A `for` target has its earlier value again | If no loop's header reads the batches, integer targets are compared, and the verdict names them |
 | `if global_step % 10 == 0` moved the validations, also between workers | Only the tests around a step matter | So do those around `average_metrics` |
-| An epoch's partial total became the best score; a counter that `model.set_step` or `scheduler.step` gets started again | Such an argument is only logged | It is restored like a returned total, so without a warning if that fails |
+| An epoch's partial total became the best score; a counter that `model.set_step` or `scheduler.step` gets started again | Such an argument is only logged | It is restored like a returned total, so without a warning if that fails. A flag or an integer that changes in under half of the steps is left alone: restoring it kept a one-time `model.set_stage()` from running again |
 | A returned `AverageMeter` started again | A result is a plain value | Its attributes are restored |
 
 **Rejected.** Counting every unknown call as training would make each logged total an input, so that jobs would stop being stateless and edited scripts would fail their gate.

@@ -159,3 +159,25 @@ SETTING = "vars(criterion).update(delta=0.1)"
 def test_resume_runs_a_one_time_branch_again(tmp_path, parts):
     script = "criterion = torch.nn.HuberLoss()" + ONE_TIME_BRANCH.format(*parts)
     assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})
+
+
+METHOD_IN_BRANCH = """
+class Network(torch.nn.Linear):
+    def set_stage(self, stage):
+        self.activation = torch.nn.Tanh()
+
+model, stage = Network(1, 1), {}
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and not stage:
+            {}
+            model.set_stage(stage)
+        train_batch(hasattr(model, "activation"))
+"""
+
+
+@pytest.mark.parametrize("parts", [("False", "stage = True"), ("0", "stage += 1")])
+def test_resume_calls_a_method_of_a_one_time_branch_again(tmp_path, parts):
+    script = METHOD_IN_BRANCH.format(*parts)
+    assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})

@@ -267,6 +267,7 @@ class VariableMonitor:
     def record_push(self) -> None:
         """Report the differences, except of variables that the script assigns in every step."""
         self._push_count, self._step_count = self._push_count + 1, self._step_count + 1
+        self._values.step_count = self._step_count
         if not self._pending_differences:
             return
         values, differences = self._read_values(), {}
@@ -324,9 +325,10 @@ class VariableMonitor:
                 for path in paths:
                     self._add_variable_slot(frame, path)
             results = find_carried_variables(*location[:2], sinks.of_steps | sinks.of_results)
-            result_paths = {item.path for item in results} - {item.path for item in variables}
-            for path in result_paths | find_loop_results(frame.f_code.co_filename, line):
+            for path in find_loop_results(frame.f_code.co_filename, line):
                 self._add_variable_slot(frame, path, is_result=True)
+            for path in {item.path for item in results} - {item.path for item in variables}:
+                self._add_variable_slot(frame, path, is_result=True, may_be_guard=True)
             for path in self._loop_targets.get(frame.f_code, ()):
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
@@ -353,10 +355,16 @@ class VariableMonitor:
         return descriptions
 
     def _add_variable_slot(
-        self, frame: FrameType, path: AccessPath, is_result: bool = False
+        self,
+        frame: FrameType,
+        path: AccessPath,
+        is_result: bool = False,
+        may_be_guard: bool = False,
     ) -> None:
         assign = functools.partial(set_variable, frame, path[0])
-        slot = Slot(get_variable(frame, path[0]), assign, _RESULT_GROUP * is_result, is_result)
+        slot = Slot(
+            get_variable(frame, path[0]), assign, _RESULT_GROUP * is_result, is_result, may_be_guard
+        )
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:

@@ -37,6 +37,8 @@ class Slot(NamedTuple):
     """The name of the object that has this attribute; empty if the loop itself names it."""
     is_result: bool = False
     """Whether the script may only log it, so that another value is no reason for a warning."""
+    may_be_guard: bool = False
+    """Whether it is left alone if it has the type of a guard, and changes in few steps."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -69,6 +71,8 @@ class _History:
     """As of the start of the loop. A resumed script has built it again, with its aliases."""
     latest: tuple[Any, object]
     """The value, if it is plain, and its key, as of the latest comparison or start of a loop."""
+    first_step: int
+    change_count: int = 0
     is_assigned_in_loop: bool = False
     is_changed_in_place: bool = False
     has_changed_in_loop: bool = False
@@ -85,6 +89,8 @@ class _NotPlainError(Exception):
 
 class VariableValues:
     def __init__(self, model: nn.Module) -> None:
+        self.step_count = 0
+        """Set by the owner: the steps of this run of the script."""
         self._model = model
         self._histories: dict[str, _History] = {}
         self._clocks = ClockReadings()
@@ -99,8 +105,11 @@ class VariableValues:
 
     def save_values(self, slots: dict[str, Slot], loop_count: int) -> SavedValues:
         saved, byte_count = SavedValues(), 0
-        for name, (value, _, group, _) in slots.items():
+        for name, slot in slots.items():
+            value, group = slot.value, slot.group
             history = self._update_history(name, value, loop_count)
+            if self._is_left_alone(name, slot):
+                continue
             is_rebuilt = history.is_changed_in_place and value is not history.first_value
             if history.key == history.first_key and not (history.weight_checksum or is_rebuilt):
                 continue
@@ -135,6 +144,8 @@ class VariableValues:
             data, is_assigned = saved.values.get(name, (history.first_data, False))
             if data is None or (name not in saved.values and history.weight_checksum):
                 continue  # In the second case, an earlier release has written the checkpoint.
+            if name not in saved.values and self._is_left_alone(name, slot):
+                continue
             value = decode_value(data)
             if data != history.data and not slot.is_result and _is_guard(value, name in counters):
                 skipped_groups.add(slot.group)
@@ -214,7 +225,7 @@ class VariableValues:
         """Return a description of each slot in `saved` or `other_names`, except of caches."""
         cache_groups = {group for group, _ in saved.unsaved.values() if group}
         descriptions = {}
-        for name, (value, _, group, is_result) in slots.items():
+        for name, (value, _, group, is_result, _) in slots.items():
             history = self._histories[name]
             was_unset = history.first_value is None or history.first_value is ...
             is_lazy = group and (was_unset or history.first_key == ("dict",) or type(value) is int)
@@ -228,6 +239,11 @@ class VariableValues:
                 descriptions[name] = history.weight_checksum
         return descriptions
 
+    def _is_left_alone(self, name: str, slot: Slot) -> bool:
+        history = self._histories[name]
+        is_rare = 2 * history.change_count < self.step_count - history.first_step
+        return slot.may_be_guard and is_rare and _is_guard(slot.value, False)
+
     def _update_history(self, name: str, value: Any, loop_count: int) -> _History:
         key, history = self._compute_key(value), self._histories.get(name)
         if history is None:
@@ -236,10 +252,11 @@ class VariableValues:
             checksum = _describe_data(data) if is_copy and data else None
             data = data if data and len(data) <= _MAX_WEIGHT_COPY_BYTES else None
             first_value = value if data else ...
-            objects = list_parts(first_value), first_value, (first_value, key)
+            objects = list_parts(first_value), first_value, (first_value, key), self.step_count
             history = _History(first_value, data, key, checksum, loop_count, key, data, *objects)
             self._histories[name] = history
         elif key != history.key:
+            history.change_count += 1
             is_opaque = isinstance(key, _Identity)
             history.has_changed_in_loop |= is_opaque and loop_count == history.loop_count
             history.data = None if is_opaque else _encode_plain(value)
