@@ -1,5 +1,6 @@
 """The outcomes of a run's launches, as one part of the job summary."""
 
+import bisect
 from typing import Any
 
 import msgspec
@@ -24,6 +25,8 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
     restore_steps: list[int] = []
     before_launch: tuple[dict[str, Any], float, int] | None = None
     """The config, the time and the number of restores at the latest `job_started`."""
+    start_time: float = 0.0
+    """Of the newest `job_started`. Logs of earlier leaders may arrive after it."""
 
     def add_incident(self, time: float, description: str, generation: int | None = None) -> None:
         self.incident_count += 1
@@ -31,27 +34,38 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
         del self.incidents[:-MAX_INCIDENT_COUNT]
 
     def add_start(self, event: JobStarted, time: float) -> None:
+        if time < self.start_time:
+            return
+        self.start_time = time
         self.before_launch = (self.config or event.config, time, len(self.restore_steps))
         self.config, self.ended = event.config, None
 
     def add_end(self, event: JobEnded, time: float) -> None:
         if event.is_provisional and self.ended and self.outcomes and time < self.outcomes[-1][0]:
             return  # A standby has confirmed it, and its log was read first.
-        self.ended = event
         if not event.is_provisional:
             is_unchanged = event.refusal or event.is_repeated
-            self.outcomes.append(
-                (time, ExitCode.INVALID_INPUT if is_unchanged else event.exit_code)
-            )
+            exit_code = ExitCode.INVALID_INPUT if is_unchanged else event.exit_code
+            bisect.insort(self.outcomes, (time, exit_code))
+        if time < self.start_time:
+            return
+        self.ended = event
         if event.refusal and self.before_launch:  # The launch has not changed the run.
             self.config, start_time, restore_count = self.before_launch
             self.incidents = [item for item in self.incidents if item.time < start_time]
             del self.restore_steps[restore_count:]
 
+    def is_of_ended_launch(self, first_time: float, last_time: float) -> bool:
+        """Return whether a process with this lifetime belongs to a launch before the current."""
+        is_earlier = last_time < self.start_time and not (self.ended and self.ended.refusal)
+        return is_earlier and any(first_time < time < self.start_time for time, _ in self.outcomes)
+
     def add_confirmation(self, event: OutcomeConfirmed, time: float) -> None:
         """A standby may repeat it, or log it for a lost leader whose last events are missing."""
         is_current = self.before_launch is not None and time >= self.before_launch[1]
-        if self.ended.is_provisional if self.ended else is_current:
+        if time < self.start_time:
+            self.add_end(JobEnded(event.exit_code, event.reason, None), time)
+        elif self.ended.is_provisional if self.ended else is_current:
             self.model_step = event.model_step
             saved_step = self.ended.saved_step if self.ended else None
             ended = JobEnded(event.exit_code, event.reason, saved_step)

@@ -186,7 +186,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         """Forget the previous run's outcome, and its processes until they log again."""
         self.count_slow_steps()
         self.earlier_problems = self.list_script_problems()
-        self.ended = None
+        self.ended, self.start_time = None, 0.0
         self.notices = [n for n in self.notices if n.may_harm_model and not n.is_recomputed]
         for process in self.processes.values():
             process.is_from_earlier_run = True
@@ -195,7 +195,11 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         """Return the last exception and the harmful notices of the last accepted launch."""
         if self.ended and self.ended.refusal and self.earlier_problems:
             return self.earlier_problems
-        processes = [p for p in self.processes.values() if not p.is_from_earlier_run]
+        processes = [
+            p
+            for p in self.processes.values()
+            if not (p.is_from_earlier_run or self.is_of_ended_launch(p.start_time, p.header.time))
+        ]
         is_delivered = self.ended and self.ended.refusal and self.ended.exit_code == 0
         failures = [p.script_failure for p in processes if p.script_failure and not is_delivered]
         return failures[-1:] + [item.message for item in self.notices if item.may_harm_model]
