@@ -40,3 +40,21 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_keeps_a_counter_that_updates_a_group(tmp_path):
     expected = train_script(tmp_path, UPDATED_GROUP, {})
     assert train_script(tmp_path, UPDATED_GROUP, {5: "step_count"}) == expected
+
+
+ONE_TIME_CHANGE = """
+state, is_late = {"weight": 1.0}, False
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and not is_late:
+            is_late = True
+            state["weight"] /= 2
+        (state["weight"] * model.bias).backward()
+        train_batch(state["weight"])
+"""
+
+
+@mark_known_issue("the flag is not restored, so that its branch runs again")
+def test_resume_does_not_repeat_a_one_time_change_of_the_state(tmp_path):
+    expected = train_script(tmp_path, ONE_TIME_CHANGE, {})
+    assert train_script(tmp_path, ONE_TIME_CHANGE, {5: "step_count"}) == expected

@@ -181,3 +181,30 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_calls_a_method_of_a_one_time_branch_again(tmp_path, parts):
     script = METHOD_IN_BRANCH.format(*parts)
     assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})
+
+
+ONE_TIME_EDITS = {
+    "repeated": ("optimizer.param_groups[0]['lr'] *= 0.1", "pass"),
+    "absolute": ("optimizer.param_groups[0]['lr'] = 0.1", "pass"),
+    "each_step": (
+        "optimizer.param_groups[0]['lr'] = 0.1",
+        "optimizer.param_groups[0]['lr'] = 1 / batch.item()",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", ONE_TIME_EDITS)
+def test_one_time_branch_that_changes_the_rate_twice_is_named(tmp_path, case):
+    body = """
+if batch > 1 and not count:
+    count = True
+    {}
+{}
+trainer.minimize_loss(model(batch))
+"""
+    (path := tmp_path / "train.py").write_text(create_script(body.format(*ONE_TIME_EDITS[case])))
+    steps, warnings = train_with_warnings(path, {3: "step_count"})
+    assert (steps != train_with_warnings(path, {})[0]) == (case == "repeated")
+    assert ["count was 0 instead of True" in item for item in warnings] == [True] * (
+        case == "repeated"
+    )

@@ -105,6 +105,8 @@ class Schedule:
         self._has_begun_loop = False
         self._edited_keys: set[tuple[int, str]] = set()
         """The group index and the option of each edit."""
+        self.edit_count = 0
+        """How often the script has been seen to change an option."""
         self._is_replaying_edits = False
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._has_provisional_rates = False
@@ -311,7 +313,7 @@ class Schedule:
         for index, (old, new) in enumerate(zip(self._options, options, strict=True)):
             changed = (name for name in new if name not in old or new[name] != old[name])
             self._edited_keys.update((index, name) for name in changed)
-        self._options = options
+        self._options, self.edit_count = options, self.edit_count + 1
 
     def _advance_schedulers(self, step: int) -> None:
         for current_step in range(self._step, step) if self.schedulers else ():

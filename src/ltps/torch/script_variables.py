@@ -133,6 +133,9 @@ class VariableMonitor:
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
         self._alias_names: set[str] = set()
+        self._edit_count = 0
+        self._repeated_edits: dict[str, str] = {}
+        """Of the variables that regained their saved values in a step that changed an option."""
         self._is_at_loop_end = False
         self._loop_sites: tuple[tuple[int, str], ...] = ()
         self._buffer_ids: set[int] = set()
@@ -183,7 +186,7 @@ class VariableMonitor:
 
     def load_record(self, record: VariableRecord) -> None:
         self.record, self._is_restoring, self._pending_differences = record, True, {}
-        self._push_count = 0
+        self._push_count, self._repeated_edits = 0, {}
         self._report_differences(record.differences)
 
     def observe_values(self, is_loop_end: bool = False) -> None:
@@ -226,6 +229,7 @@ class VariableMonitor:
             }
             self._load_generators(saved.random_states)
             self._loaders.load_states(saved.random_states)
+            self._edit_count = self._schedule.edit_count
         states = {name: get_generator_state(item) for name, item in self._get_generators().items()}
         self.record = VariableRecord(
             self._loop_count,
@@ -268,9 +272,13 @@ class VariableMonitor:
         """Report the differences, except of variables that the script assigns in every step."""
         self._push_count, self._step_count = self._push_count + 1, self._step_count + 1
         self._values.step_count = self._step_count
-        if not self._pending_differences:
+        has_edit = self._schedule.edit_count != self._edit_count
+        self._edit_count = self._schedule.edit_count
+        if not (self._pending_differences or self._repeated_edits):
             return
-        values, differences = self._read_values(), {}
+        # A one-time branch has run again. Unless each step edits the options, it has done so twice.
+        differences, self._repeated_edits = {} if has_edit else self._repeated_edits, {}
+        values = self._read_values()
         for name, (expected, actual) in list(self._pending_differences.items()):
             is_assigned = values.get(name, actual) != actual
             is_cumulative = self._variables[name].store is not Store.ASSIGNMENT
@@ -279,6 +287,8 @@ class VariableMonitor:
             is_due = self._push_count > 1 or name in self._alias_names
             if is_cumulative or (is_due and not is_assigned):
                 differences[name] = f"{name} was {actual} instead of {expected}"
+            elif has_edit and values.get(name) == expected and name not in self._alias_names:
+                self._repeated_edits[name] = f"{name} was {actual} instead of {expected}"
             if is_assigned or name in differences:
                 del self._pending_differences[name]
         self._report_differences(differences)
