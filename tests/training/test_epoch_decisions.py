@@ -90,6 +90,25 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for epoch in range(3):
         optimizer.param_groups[0]["lr"] = train_epoch()
 """
+LARGE_ARGUMENT = """
+class Network(torch.nn.Module):
+    def print_count(self, rows):
+        print(len(rows))
+
+def train_epoch():
+    total, rows = 0.0, []
+    for batch in trainer.iterate_batches(range(5)):
+        train_batch(batch)
+        total += batch
+        rows.append(torch.zeros(100_000))
+        other.print_count(rows)
+    return total
+
+other = Network()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        optimizer.param_groups[0]["lr"] = train_epoch()
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -188,6 +207,7 @@ SCRIPTS = {
     "stopping_object": STOPPING_OBJECT,
     "returned_total": RETURNED_TOTAL,
     "returned_meter": RETURNED_METER,
+    "large_argument": LARGE_ARGUMENT,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

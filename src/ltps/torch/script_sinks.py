@@ -64,8 +64,10 @@ def _list_variables(frame: FrameType) -> dict[AccessPath, Any]:
 
 
 def _list_attributes(value: object) -> list[object]:
-    is_own = not is_library(str(type(value).__module__)) and type(value).__dictoffset__
-    return list((vars(value) if is_own else get_record_attributes(value)).values())
+    if is_library(str(type(value).__module__)):
+        return list(get_record_attributes(value).values())
+    attributes = getattr(value, "__dict__", None)
+    return list(attributes.values()) if type(attributes) is dict else []
 
 
 def _list_methods(path: AccessPath, kind: type) -> set[AccessPath]:

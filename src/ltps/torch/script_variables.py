@@ -50,7 +50,7 @@ _MODULE_SAMPLE_SIZE = 8
 """Likewise for a module's parameters, and for its buffers."""
 _MAX_TEXT_LENGTH = 64
 _MAX_SITE_COUNT = 256
-_RESULT_GROUP = "return"
+_RESULT_GROUP, _ARGUMENT_GROUP = "return", "an argument"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -336,9 +336,9 @@ class VariableMonitor:
                     self._add_variable_slot(frame, path)
             results = find_carried_variables(*location[:2], sinks.of_steps | sinks.of_results)
             for path in find_loop_results(frame.f_code.co_filename, line):
-                self._add_variable_slot(frame, path, is_result=True)
+                self._add_variable_slot(frame, path, _RESULT_GROUP)
             for path in {item.path for item in results} - {item.path for item in variables}:
-                self._add_variable_slot(frame, path, is_result=True, may_be_guard=True)
+                self._add_variable_slot(frame, path, _ARGUMENT_GROUP)
             for path in self._loop_targets.get(frame.f_code, ()):
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
@@ -364,17 +364,10 @@ class VariableMonitor:
             self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
         return descriptions
 
-    def _add_variable_slot(
-        self,
-        frame: FrameType,
-        path: AccessPath,
-        is_result: bool = False,
-        may_be_guard: bool = False,
-    ) -> None:
+    def _add_variable_slot(self, frame: FrameType, path: AccessPath, group: str = "") -> None:
         assign = functools.partial(set_variable, frame, path[0])
-        slot = Slot(
-            get_variable(frame, path[0]), assign, _RESULT_GROUP * is_result, is_result, may_be_guard
-        )
+        value = get_variable(frame, path[0])
+        slot = Slot(value, assign, group, bool(group), may_be_guard=group == _ARGUMENT_GROUP)
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
@@ -394,7 +387,7 @@ class VariableMonitor:
             name = f"{name}.{key}"
             slot = slot._replace(value=member, assign=functools.partial(_set_member, owner, key))
         else:  # The script passes the whole object on.
-            is_member = slot.group not in ("", _RESULT_GROUP)
+            is_member = slot.group not in ("", _RESULT_GROUP, _ARGUMENT_GROUP)
             if not (is_member or callable(slot.value) or self._is_managed(slot.value)):
                 for key in list(get_record_attributes(slot.value)):
                     self._add_slot(name, slot._replace(group=name), (key,))
