@@ -8,6 +8,8 @@
 
 **Fix.** A notice that names harm to the model stays for the rest of the run. Only the one about a scheduler that counts epochs is cleared, since every launch computes it again.
 
-**Cost.** The warning also stays if the launch that logged it saved no step.
+**Failed attempt.** The first version also kept the notices of a launch that had saved nothing. A model tester killed such a launch, corrected the script, and got an exact model that never passed the gate.
 
-**Test.** `test_verdict_keeps_the_omitted_iteration_of_an_earlier_launch` in tests/training/test_interrupted_iteration.py.
+**Cost.** The warning stays if its launch saved any checkpoint, even an earlier one than the notice.
+
+**Tests.** The two on the omitted iteration's verdict in tests/training/test_interrupted_iteration.py.

@@ -193,17 +193,30 @@ def test_use_of_a_result_that_did_not_fit_is_reported(monkeypatch, read_logits):
     assert "read train_batch.logits after trainer.step" in notice.call_args.args[0]
 
 
+OMITTED_ITERATION = """
+model, state = UseCounts(1), {"step_count": 0}
+with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
+    for _ in trainer.iterate_batches(range(9)):
+        if not trainer.is_skipping:
+            trainer.minimize_loss(model(0))
+            wait_for_stop_signal()
+            state["step_count"] += 1
+"""
+
+
+def test_verdict_forgets_the_omitted_iteration_of_a_launch_that_saved_nothing(jobs):
+    job_file = write_job(jobs, OMITTED_ITERATION, SINGLE_WORKER | {"checkpoint.interval_s": 3600})
+    run_until_interruption(jobs, job_file, STOP_SIGNAL)
+    job = jobs.start_job(job_file, environment={"EXPECTS_STOP_SIGNAL": "1"})
+    job.wait_for_event("model_notice", lambda event: "did not call" in event["message"])
+    job.kill_host()
+    script = OMITTED_ITERATION.replace("not trainer.is_skipping", "True")
+    (job := jobs.start_job(write_job(jobs, script, SINGLE_WORKER), "--resume")).wait_for_exit()
+    assert "did not call" not in str(job.get_report()["verdict"])
+
+
 def test_verdict_keeps_the_omitted_iteration_of_an_earlier_launch(jobs):
-    script = """
-    model, state = UseCounts(1), {"step_count": 0}
-    with Trainer(model, SGD(model.parameters(), 1.0), state=state) as trainer:
-        for _ in trainer.iterate_batches(range(9)):
-            if not trainer.is_skipping:
-                trainer.minimize_loss(model(0))
-                wait_for_stop_signal()
-                state["step_count"] += 1
-    """
-    job_file = write_job(jobs, script, SINGLE_WORKER)
+    job_file = write_job(jobs, OMITTED_ITERATION, SINGLE_WORKER)
     run_until_interruption(jobs, job_file, STOP_SIGNAL)
     for step_count in 3, 5:
         verdict = run_until_interruption(jobs, job_file, step_count).get_report()["verdict"]

@@ -23,12 +23,22 @@ class MetricSummary(msgspec.Struct):
     scores_superseded_time: float = 0.0
     notices: list[ModelNotice] = []
     """The distinct ones of the current launch, and earlier ones whose harm is in the model."""
+    counts_before_launch: tuple[int, int] = (0, 0)
+    """Of the notices and of the saved checkpoints."""
     table_row_counts: dict[str, dict[int, tuple[float, int]]] = {}
     """The latest time and row count, by dynamic table and shard."""
 
     def add_notice(self, event: ModelNotice) -> None:
         if event not in self.notices and len(self.notices) < MAX_NOTICE_COUNT:
             self.notices.append(event)
+
+    def discard_notices(self, checkpoint_count: int) -> None:
+        """End a launch. Its harm stays in the model if it has saved a checkpoint."""
+        notice_count, earlier_checkpoint_count = self.counts_before_launch
+        has_saved = checkpoint_count > earlier_checkpoint_count
+        notices = self.notices if has_saved else self.notices[:notice_count]
+        self.notices = [item for item in notices if item.may_harm_model and not item.is_recomputed]
+        self.counts_before_launch = len(self.notices), checkpoint_count
 
     def add_table_change(self, event: DynamicTableChanged, time: float) -> None:
         shards, entry = self.table_row_counts.setdefault(event.table, {}), (time, event.row_count)

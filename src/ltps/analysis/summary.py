@@ -187,7 +187,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         self.count_slow_steps()
         self.earlier_problems = self.list_script_problems()
         self.ended, self.start_time = None, 0.0
-        self.notices = [n for n in self.notices if n.may_harm_model and not n.is_recomputed]
+        self.discard_notices(self.checkpoint_count)
         for process in self.processes.values():
             process.is_from_earlier_run = True
 
