@@ -19,4 +19,7 @@ after a crash, which may itself have cost the directory, exits with 6 until it g
 
 **Tests.** tests/launcher/test_etcd_records.py, the first two in tests/launcher/test_reruns.py, and `test_preempted_night_that_was_moved_aside_is_trained_again_despite_etcd` in tests/launcher/test_nights.py.
 
+**A failed attempt.** Accepting `.ltps-id` also after a crash made the deleted night train from step 0, with exit code 0. But a crashed job whose directory was lost or removed by accident, as by a cleaner of
+scratch space, has the same record and the same id, and would silently start below its saved step. Promise 4 outranks a launch that needs `--restart`, so the change was undone.
+
 **Open.** The night that is deleted after a crash has an expected failure in tests/known_issues/test_lost_hosts.py.

@@ -95,3 +95,26 @@ def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs)
     path = jobs.directory / "export.safetensors"
     run_ltps("export", jobs.directory / "all", path, expected_exit_code=None)
     assert not path.exists() or load_file(path)["counts"].item() == expected
+
+
+def test_moving_the_logs_away_abandons_their_best_checkpoint_and_saved_step(jobs):
+    job_file = write_job(jobs, SCRIPT, SINGLE_WORKER | BEST_SCORE)
+
+    def run_job(step_count, increment):
+        environment = {"INCREMENT": str(increment)}
+        return jobs.run_job(
+            job_file, overrides={"job.step_count": step_count}, environment=environment
+        )
+
+    directory = run_job(2, 1).output_directory
+    backup = shutil.copytree(directory, jobs.directory / "backup")
+    run_job(6, 1)
+    for name in "hosts", "coordinator":
+        shutil.rmtree(directory / name)
+        shutil.copytree(backup / name, directory / name)
+    for store_directory in directory.glob("hosts/*/server-*"):
+        get_witness_path(store_directory).unlink(missing_ok=True)
+    (directory / "logs").rename(jobs.directory / "abandoned-logs")
+    assert run_job(4, 100).load_model()["counts"].item() == 202
+    assert load_file(directory / "best/model.safetensors")["counts"].item() == 2
+    assert run_job(5, 100).load_model()["counts"].item() == 302

@@ -7,7 +7,7 @@ import msgspec
 from ltps.analysis.data_coverage import PartitionCounts
 from ltps.analysis.records import parse_node_index, require_logs
 from ltps.analysis.summary import JobSummary
-from ltps.logs.event_log import read_events
+from ltps.logs.event_log import list_all_logs, read_events
 
 SUMMARY_FILE_NAME = "summary.msgpack"
 
@@ -24,12 +24,15 @@ def save_summary(summary: JobSummary, output_directory: Path) -> None:
 
 
 def read_saved_summary(output_directory: Path) -> JobSummary:
-    """Return the saved summary, or an empty one if the file is absent or unreadable."""
+    """Return the saved summary, or an empty one if it is unreadable or all its logs are gone."""
     try:
         content = (output_directory / SUMMARY_FILE_NAME).read_bytes()
         summary = msgspec.msgpack.decode(content, type=JobSummary)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return JobSummary()
+    incarnations = (name.partition("-")[2] for name in list_all_logs(output_directory))
+    if summary.processes.keys().isdisjoint(incarnations):
+        return JobSummary()  # Moving the logs away abandons the steps that they name.
     if not summary.data.partitions:
         _derive_partition_counts(summary)
     return summary

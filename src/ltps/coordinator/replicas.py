@@ -205,7 +205,7 @@ class ReplicaSet:
         location = PartLocation(self.checkpoint_id, part, self.parts[part], [])
         for member in servers:
             for store_id in member.list_part_stores(self.checkpoint_id, part):
-                if (part, store_id) not in self._rechecked:
+                if store_id != COLLECTED_STORE_ID and (part, store_id) not in self._rechecked:
                     self._rechecked.add((part, store_id))
                     self._copies.setdefault(part, {})[store_id] = [member]
                     self._membership.send_message(member, messages.CopyPart(location, store_id))

@@ -180,7 +180,7 @@ class BestDirectory:
         shutil.rmtree(self._download_path, ignore_errors=True)
 
     def _remove_abandoned_copy(self) -> None:
-        """Remove an earlier launch's best checkpoint if the run has branched off without it."""
+        """Remove an earlier launch's best checkpoint if the run has resumed without it."""
         identity, record = self._client.run_identity, self._client.located_record
         if not (identity and identity.history_id):
             return
@@ -190,13 +190,9 @@ class BestDirectory:
                 self._loop.call_soon(lambda _: self._client.request_record())
             return
         self._is_branch_unchecked = False
-        best = record.run.best
         # The record may lack the copy of release 0.2 or earlier, which is a link.
         if not self._path.is_symlink() and any(
-            item.history_id == record.history_id
-            and record.may_be_of_other_branch(item.checkpoint_id)
-            and not (best and best.manifest.checkpoint_id == item.checkpoint_id)
-            for item in _list_manifests(self._path)
+            _is_abandoned(manifest, record) for manifest in _list_manifests(self._path)
         ):
             self.score = self._change = None
             try:
@@ -282,6 +278,14 @@ class BestDirectory:
 
     def _pin_checkpoints(self, first_step: int, stop_step: int | None) -> None:
         self._loop.call_soon(lambda _: self._client.pin_checkpoints(first_step, stop_step))
+
+
+def _is_abandoned(manifest: Manifest, record: GenerationRecord) -> bool:
+    """`manifest` is of an earlier launch, whose ids the stores of a backup may use again."""
+    key, best = manifest.checkpoint_id, record.run.best
+    if manifest.history_id != record.history_id or (best and best.manifest.parts == manifest.parts):
+        return False
+    return record.base is None or key > record.base or record.may_be_of_other_branch(key)
 
 
 def _list_manifests(directory: Path) -> list[Manifest]:

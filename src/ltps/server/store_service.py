@@ -7,7 +7,7 @@ from concurrent.futures import Future
 
 import msgspec
 
-from ltps.checkpoint.file_system import Buffer
+from ltps.checkpoint.file_system import Buffer, LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
 from ltps.checkpoint.parts import NonFiniteStateError
 from ltps.checkpoint.records import GenerationRecord, decode_grant_data
@@ -21,6 +21,7 @@ from ltps.checkpoint.replication import (
     StoreSink,
     slice_range,
 )
+from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.checkpoint.store import (
     COLLECTED_STORE_ID,
     CheckpointStore,
@@ -71,6 +72,12 @@ class StoreService:
         self._events = context.events
         self._primary = stores[0]
         self._collected = collected
+        self._best_copy = collected and StoreReader(
+            LocalFileSystem(), collected.directory.with_name(BEST_DIRECTORY_NAME)
+        )
+        self._best_id: CheckpointId | None = None
+        """Of the run's best checkpoint, unless it is the newest. `_best_copy` may have the only
+        replica, whose parts are offered with the collected checkpoint's."""
         self._stores = {store.store_id: store for store in stores}
         self._witnesses = {
             store.store_id: StoreWitness(store.directory) for store in stores if has_witnesses
@@ -122,6 +129,9 @@ class StoreService:
                 if checkpoint_id.generation >= update.record.generation
                 and (update.manifest is None or checkpoint_id > update.manifest.checkpoint_id)
             }
+            best_id = best.manifest.checkpoint_id if best else None
+            is_older = best_id and update.manifest and best_id < update.manifest.checkpoint_id
+            self._best_id = best_id if is_older else None
             reports = [self._update_store(store, update) for store in self._stores.values()]
             self.last_reports = reports + (collected := self._read_collected())
             return [_omit_known_manifests(report, update) for report in reports] + collected
@@ -218,9 +228,16 @@ class StoreService:
 
     def _read_collected(self) -> list[messages.StoreReport]:
         with contextlib.suppress(*STORAGE_ERRORS):
-            if self._collected and (manifests := self._collected.list_manifests()):
-                parts = list(self._collected.list_parts().items())
-                return [messages.StoreReport(COLLECTED_STORE_ID, None, [], [], manifests, parts)]
+            if self._collected and self._best_copy:
+                manifests = self._collected.list_manifests()
+                parts = self._collected.list_parts() if manifests else {}
+                if self._best_id and (names := self._best_copy.list_parts().get(self._best_id)):
+                    parts[self._best_id] = names
+                if parts:
+                    items = list(parts.items())
+                    return [
+                        messages.StoreReport(COLLECTED_STORE_ID, None, [], [], manifests, items)
+                    ]
         return []
 
     def _log_part(
@@ -274,7 +291,8 @@ class StoreService:
 
     def _read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         checkpoint_id, part = request.checkpoint_id, request.part
-        if store := self.find_store(request.store_id):
+        is_best = (request.store_id, checkpoint_id) == (COLLECTED_STORE_ID, self._best_id)
+        if store := self._best_copy if is_best else self.find_store(request.store_id):
             data = store.read_part_range(checkpoint_id, part, request.offset, RANGE_SIZE)
             return store.get_part_size(checkpoint_id, part), data
         unwritten = self._unwritten_parts.get(part)
