@@ -28,6 +28,7 @@ It now skips that check (`test_launch_stops_if_every_disk_with_the_newest_checkp
 
 **After a reboot.** Without witnesses, the launch started after its wait, and so still resumed an older checkpoint from a reverted disk while the other host was absent. That equals a power loss after which one host stays down,
 and was first left open so that such a relaunch needs no operator. It now exits with 6 if fewer than `cluster.server_count` servers run and a used store has no witness. A replacement, a lower count or `--resume` states that the host is gone.
+With etcd, which names every saved checkpoint, the launch still starts; a model tester showed that the first version stopped it needlessly.
 Comparing a store's change times would have kept the automatic relaunch, but misses a volume's snapshot.
 
 | What remains | Why |

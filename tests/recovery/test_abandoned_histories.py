@@ -5,9 +5,17 @@ import shutil
 import pytest
 from safetensors.numpy import load_file
 
+from ltps.exchange.assignment import ExitCode
 from ltps.server.store_witness import get_witness_path
+from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, wait_for_exit, write_job
+from tests.support.scripts import (
+    BEST_SCORE,
+    SINGLE_WORKER,
+    wait_for_exit,
+    wait_while_running,
+    write_job,
+)
 
 SCRIPT = """
 model = UseCounts(1)
@@ -31,12 +39,11 @@ class BackupHosts:
         for name in backup_names:
             shutil.copytree(jobs.directory / name, jobs.directory / "backup" / name)
 
-    def run_hosts(self, names, step_count, *flags, increment=1):
-        """Return the exported weight, to which each step adds `increment`."""
+    def start_hosts(self, names, step_count, *flags, increment=1):
         overrides = {"job.step_count": step_count}
         if len(names) < 3:
             overrides["cluster.stall_timeout_s"] = 25
-        hosts = [
+        return [
             self._jobs.start_node(
                 self._job_file,
                 name,
@@ -49,6 +56,10 @@ class BackupHosts:
             )
             for name in names
         ]
+
+    def run_hosts(self, names, step_count, *flags, increment=1):
+        """Return the exported weight, to which each step adds `increment`."""
+        hosts = self.start_hosts(names, step_count, *flags, increment=increment)
         for host in hosts:
             wait_for_exit(host, 180)
         return hosts[0].load_model()["counts"].item()
@@ -82,6 +93,26 @@ def test_returning_coordinator_does_not_export_an_abandoned_best_checkpoint(jobs
     hosts.restore_backup()
     assert hosts.run_hosts("bc", 4, "--resume", increment=100) == 2
     assert hosts.run_hosts("abc", 6) == 2
+
+
+def test_returning_coordinator_sets_its_abandoned_model_aside_in_a_refused_rerun(jobs):
+    hosts = BackupHosts(jobs, "bc")
+    hosts.run_hosts("abc", 4)
+    hosts.restore_backup()
+    assert hosts.run_hosts("bc", 4, "--resume", increment=100) == 202
+    for host in hosts.start_hosts("abc", 4):
+        wait_for_exit(host, 180, ExitCode.INVALID_INPUT)
+    assert not (jobs.directory / "a/model.safetensors").exists()
+    assert load_file(jobs.directory / "a/abandoned-model.safetensors")["counts"].item() == 4
+
+
+def test_etcd_lets_a_launch_without_a_host_resume_after_a_reboot(jobs):
+    with EtcdCluster(jobs.directory / "etcd") as etcd:
+        # The lease of the first launch lasts one failure timeout.
+        settings = {"metadata.etcd_endpoints": etcd.endpoints, "cluster.failure_timeout_s": 3}
+        hosts = BackupHosts(jobs, "", settings)
+        hosts.clear_witnesses()
+        assert hosts.run_hosts("ab", 4) == 4
 
 
 def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs):
@@ -118,3 +149,35 @@ def test_moving_the_logs_away_abandons_their_best_checkpoint_and_saved_step(jobs
     assert run_job(4, 100).load_model()["counts"].item() == 202
     assert load_file(directory / "best/model.safetensors")["counts"].item() == 2
     assert run_job(5, 100).load_model()["counts"].item() == 302
+
+
+def test_last_evaluation_that_the_stores_missed_counts_in_a_branch(jobs):
+    marker, evaluation_path = jobs.directory / "evaluating", jobs.directory / "evaluate.py"
+    evaluation_path.write_text(f"""
+import pathlib, time
+from ltps.evaluation import open_checkpoint
+
+checkpoint, marker = open_checkpoint(), pathlib.Path({str(marker)!r})
+if checkpoint.step == 4:
+    while not any(marker.parent.glob("a/collected-checkpoint/checkpoints/*-step-4")):
+        time.sleep(0.05)  # An evaluation that precedes the job's end is stopped here.
+    marker.touch()
+    while marker.exists():
+        time.sleep(0.05)
+checkpoint.log_metrics({{"distance": abs(checkpoint.step - 4)}})
+""")
+    settings = {
+        "job.evaluation_script": str(evaluation_path),
+        "checkpoint.best_metric": "distance",
+        "checkpoint.best_mode": "min",
+        "cluster.failure_timeout_s": 3,
+    }
+    hosts = BackupHosts(jobs, "", settings)
+    hosts.clear_witnesses()
+    coordinator, *others = hosts.start_hosts("abc", 4, "--resume")
+    wait_while_running(coordinator, marker.exists)
+    for host in others:
+        host.kill_host()
+    marker.unlink()
+    wait_for_exit(coordinator, 180)
+    assert hosts.run_hosts("abc", 7, "--set=checkpoint.best_threshold=0.5") == 4

@@ -208,6 +208,12 @@ def get_branch_index(generation: int) -> int:
     return generation // _GENERATIONS_PER_BRANCH
 
 
+def format_branch_id(manifest: Manifest) -> str:
+    """Return the id of the manifest's run and branch. Branches can each have the same step."""
+    index = get_branch_index(manifest.checkpoint_id.generation)
+    return f"{manifest.history_id}/{index}" if index else manifest.history_id
+
+
 def spans_hosts(voters: Voters, store_ids: Collection[str]) -> bool:
     """Return whether the voters among `store_ids` are on two hosts, or on all that have one."""
     host_ids = {slot.host_id for store_id, slot in voters.items() if store_id in store_ids}

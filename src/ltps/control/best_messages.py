@@ -28,7 +28,7 @@ class CheckpointScored(Message, frozen=True):
 
     score: Score
     history_id: str | None
-    """Of the run that an earlier launch's result belongs to."""
+    """Of the run and branch that an earlier launch's result belongs to; see `format_branch_id`."""
 
 
 class BestChanged(Message, frozen=True):

@@ -8,7 +8,7 @@ leader. The manifest of a validated version has it too, in case all of them lose
 from typing import NamedTuple
 
 from ltps.checkpoint.format import CheckpointId, Manifest
-from ltps.checkpoint.records import BestRecord, ThresholdResult, get_branch_index
+from ltps.checkpoint.records import BestRecord, ThresholdResult, format_branch_id
 from ltps.checkpoint.score import Score, describe_missed_threshold
 from ltps.control import best_messages as messages
 from ltps.coordinator.checkpoints import CheckpointScheduler
@@ -196,9 +196,7 @@ class BestCheckpointSelector:
         if manifest := self._find_candidate_manifest(candidate, checkpoints):
             # A checkpoint of a later generation has other values than the validated version.
             is_same = generation is None or manifest.checkpoint_id.generation <= generation
-            is_same &= history_id in (None, manifest.history_id)
-            # An earlier launch's score names only a step, which a branch may have trained again.
-            is_same &= not (history_id and get_branch_index(manifest.checkpoint_id.generation))
+            is_same &= history_id in (None, format_branch_id(manifest))
             replicas = list_replicas(self._cluster.servers, manifest.checkpoint_id)
             if is_same and (manifest is saved or replicas.keys() >= manifest.parts.keys()):
                 is_evaluated = None if history_id else generation is None

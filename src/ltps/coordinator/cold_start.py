@@ -45,7 +45,13 @@ def check_stores(cluster: Cluster) -> StoreCheck:
         # The record of a backup does not name the stores that joined the run later.
         may_be_backup = record and request.is_resume_forced and request.host_run
         return StoreCheck(needs_branch=bool(has_lost_store or may_be_backup))
-    if record and len(servers) < expected_count and not request.is_resume_forced:
+    # etcd names every saved checkpoint, and is not reverted with the disk of a store.
+    is_named_by_etcd = catalog.saved and cluster.config.metadata.etcd_endpoints
+    if (
+        record
+        and len(servers) < expected_count
+        and not (request.is_resume_forced or is_named_by_etcd)
+    ):
         _require_witnesses(reports, wait_reason)
     timeout_s = get_pre_stall_timeout(cluster.config)
     if cluster.clock.now - cluster.declaration_time < timeout_s:

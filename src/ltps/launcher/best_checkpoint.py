@@ -19,7 +19,7 @@ from ltps.checkpoint.export import (
 )
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, CorruptDataError, Manifest
-from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
+from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord, format_branch_id
 from ltps.checkpoint.score import (
     BEST_DIRECTORY_NAME,
     Score,
@@ -61,8 +61,9 @@ class BestDirectory:
         self.score = self._read_score() if self._is_enabled else None
         self._is_score_outdated = bool(self.score) and self._has_score_of_another_script()
         self._rescored_step: int | None = None
-        if self.score and not self._is_score_outdated and (history_id := self._read_history_id()):
-            self._report_score(self.score, history_id)  # A final evaluation follows the job's end.
+        if self.score and not self._is_score_outdated and (copies := _list_manifests(self._path)):
+            # A final evaluation follows the job's end.
+            self._report_score(self.score, format_branch_id(copies[-1]))
             self._reported_score = None  # Its checkpoint may be abandoned, and excel later ones.
         self._is_branch_unchecked = self.score is not None
         self._has_requested_record = False
@@ -95,6 +96,16 @@ class BestDirectory:
             else change.score != self.score
         ):
             self._replace_score(change.score)
+
+    def poll_record(self) -> GenerationRecord | None:
+        """Return the run's record. The first call after the launch is accepted requests it."""
+        identity, record = self._client.run_identity, self._client.located_record
+        if not (identity and identity.history_id):
+            return None
+        if record is None and not self._has_requested_record:
+            self._has_requested_record = True
+            self._loop.call_soon(lambda _: self._client.request_record())
+        return record
 
     def get_outdated_step(self) -> int | None:
         """Return the best checkpoint's step while the current script has yet to evaluate it."""
@@ -181,13 +192,7 @@ class BestDirectory:
 
     def _remove_abandoned_copy(self) -> None:
         """Remove an earlier launch's best checkpoint if the run has resumed without it."""
-        identity, record = self._client.run_identity, self._client.located_record
-        if not (identity and identity.history_id):
-            return
-        if record is None:
-            if not self._has_requested_record:
-                self._has_requested_record = True
-                self._loop.call_soon(lambda _: self._client.request_record())
+        if (record := self.poll_record()) is None:
             return
         self._is_branch_unchecked = False
         # The record may lack the copy of release 0.2 or earlier, which is a link.

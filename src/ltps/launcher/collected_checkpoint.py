@@ -15,6 +15,7 @@ from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.exchange.assignment import Outcome
 from ltps.file_sync import sync_path
+from ltps.launcher.directories import MODEL_FILE_NAME
 
 
 class CollectedCheckpoint:
@@ -25,7 +26,23 @@ class CollectedCheckpoint:
         self._outdated_path = output_directory / OUTDATED_STORE_NAME
         checkpoint_ids = StoreReader(LocalFileSystem(), self._path).list_checkpoints()
         self.step = checkpoint_ids[-1].step if checkpoint_ids else None
+        self.unchecked_id = checkpoint_ids[-1] if checkpoint_ids else None
+        """Of an earlier launch's copy, until `check_branch` has judged it."""
         self._lock = threading.Lock()
+
+    def check_branch(self, record: GenerationRecord) -> None:
+        """Set the copy and its model aside if a branch has abandoned them.
+
+        Their step is not below the run's, so they would pass for its result.
+        """
+        key, self.unchecked_id = self.unchecked_id, None
+        if not (key and record.may_be_of_other_branch(key)):
+            return
+        if key.step >= (record.base.step if record.base else 0):
+            model_path = self._path.with_name(MODEL_FILE_NAME)
+            with contextlib.suppress(OSError):
+                model_path.replace(model_path.with_name(f"abandoned-{MODEL_FILE_NAME}"))
+            self.follow_saved_step(key.step + 1)
 
     def follow_saved_step(self, saved_step: int) -> None:
         with self._lock, contextlib.suppress(OSError):
@@ -40,7 +57,7 @@ class CollectedCheckpoint:
             data = msgspec.json.encode(msgspec.structs.replace(record, voter_sets=[]))
             CheckpointStore(LocalFileSystem(), directory).grant_generation(record.generation, data)
         with self._lock:
-            self.step = None
+            self.step = self.unchecked_id = None
             shutil.rmtree(self._path, ignore_errors=True)
             directory.rename(self._path)
         sync_path(self._path.parent)

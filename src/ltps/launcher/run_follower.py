@@ -51,6 +51,12 @@ class RunFollower:
             self._is_accepted = True
             if self._launch.is_collector and saved_step != self._witnessed_step:
                 self._record_server_count(saved_step)
+            if (
+                self._results
+                and self._collected.unchecked_id
+                and (record := self._best.poll_record())
+            ):
+                self._collected.check_branch(record)
         if self._results and self.may_change_results(outcome):
             if self._results.is_preserved:
                 self._start_monitor()
@@ -109,7 +115,7 @@ class RunFollower:
         )
         if self._results and self._results.follow_run(identity, launch.request.history_ids):
             self._best.forget_score()
-            self._collected.step = None
+            self._collected.step = self._collected.unchecked_id = None
 
     def _write_traces(self, identity: RunIdentity, history_id: str | None) -> None:
         """A trace names only a run that has a checkpoint, since another one's id may change."""
