@@ -8,13 +8,18 @@
 | A Noam scheduler class of the script's own | An object matters only if a loss reads it | One that holds an optimizer is sliced like the others |
 | `for step in range(N): next(batches)` trained N more steps | A `for` target has its earlier value again | If no loop's header reads the batches, integer targets are compared, and the verdict names them |
 | `if global_step % 10 == 0` moved the validations, also between workers | Only the tests around a step matter | So do those around `average_metrics` |
-| An epoch's partial total became the best score; a counter that `model.set_step` or `scheduler.step` gets started again | Such an argument is only logged | It is restored like a returned total, so without a warning if that fails. A flag or an integer that changes in under half of the steps is left alone: restoring it kept a one-time `model.set_stage()` from running again |
+| An epoch's partial total became the best score; a counter that `model.set_step` or `scheduler.step` gets started again | Such an argument is only logged | It is restored like a returned total, so without a warning if that fails. One that changes in under half of the steps is left alone: restoring a flag kept a one-time `model.set_stage()` from running again, and restoring `best` without `best_epoch` crashed a script |
 | A returned `AverageMeter` started again | A result is a plain value | Its attributes are restored |
 
 **Rejected.** Counting every unknown call as training would make each logged total an input, so that jobs would stop being stateless and edited scripts would fail their gate.
 Restoring every number that changes in each step would restore an index without its list.
 The `range` iterator is on the frame's stack, where it cannot be advanced. Refusing that loop would also stop one whose count is only an upper bound.
 
-**Cost.** A value that is only logged by a function which also gets the Trainer counts as an input. The variables of each frame are listed once per loop.
+**Failed attempt.** These arguments first joined the loop's other variables, which are restored together or not at all. An independent model tester showed that a `best_step` or a long list of losses
+in `utils.save_checkpoint(optimizer, ...)` then kept a warm-up counter from being restored. Each argument is now restored by itself. A logging hook and a deque of flags blocked restores in the same way, and no longer do.
+
+**Limit.** A value that changes in under half of the steps is neither restored nor compared if it reaches a step only as such an argument, since it cannot be told from a logged best score (`tests/known_issues/test_inexact_resumes.py`).
+
+**Cost.** A counter that is only logged by a function which also gets the Trainer makes a job sequential. The verdict also names the index of a `for` loop around `next(batches)` whose count is only an upper bound. The variables of each frame are listed once per loop.
 
 **Open.** `group.update(lr=rates[step])` still hides `step`: `group` has no value when the loop starts, and recognizing the keyword would be one more pattern (`tests/known_issues/test_inexact_resumes.py`).

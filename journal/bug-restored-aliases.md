@@ -8,7 +8,7 @@
 | The same for a view that the batch loop assigns | The same | Not restorable without a record of the view. The pair is compared like a variable, and the verdict names it |
 | A list's tensors lost `requires_grad`, or their optimizer | Items were always copied | An equal item is kept, and one that requires a gradient is loaded in place |
 | After `memory["previous"] = batch`, a restore could write into a list of the dataset (found by reading) | Nested containers were always loaded in place | Only those that were part of a variable's first value, and each at most once |
-| A set, a list of names, a tuple or a float kept a branch from registering its hook | Only scalar flags and keys counted as guards | Sets and collections of flags or names count too. So does the number of the script's hooks on the model, whatever guards them |
+| A set, a list of names, a tuple or a float kept a branch from registering its hook | Only scalar flags and keys counted as guards | Sets, lists of names and dicts of flags count too. If the number of the script's hooks on the model differs, so does any value but a counter |
 
 **Failed attempts.** Adding `set` to the guard types had no effect, since `add` makes a set a counter, and counters were exempt.
 Once the branch ran again, the verdict still named the set; a collection that has its saved value at the first step is now not reported.

@@ -58,3 +58,21 @@ with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
 def test_resume_does_not_repeat_a_one_time_change_of_the_state(tmp_path):
     expected = train_script(tmp_path, ONE_TIME_CHANGE, {})
     assert train_script(tmp_path, ONE_TIME_CHANGE, {5: "step_count"}) == expected
+
+
+RARE_ARGUMENT = """
+import operator
+
+weight = 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        operator.call(lambda _, value: train_batch(value), trainer, weight)
+        if batch == 2:
+            weight /= 2
+"""
+
+
+@mark_known_issue("it cannot be told from a value that another file's function only logs")
+def test_resume_keeps_a_rarely_changed_argument(tmp_path):
+    expected = train_script(tmp_path, RARE_ARGUMENT, {})
+    assert train_script(tmp_path, RARE_ARGUMENT, {5: "step_count"}) == expected

@@ -29,6 +29,16 @@ def set_rate(optimizer, step):
 def train_step(trainer, output, weight):
     trainer.minimize_loss(output * weight)
 
+def save_checkpoint(optimizer, *values):
+    pass
+
+class Checkpointer:
+    def __init__(self, optimizer):
+        self.optimizer, self.paths = optimizer, []
+    def step(self, name):
+        self.paths.append(name)
+        return self.paths[-1]
+
 class Annealer:
     def __init__(self):
         self.count = self.logged_count = 0
@@ -146,18 +156,6 @@ LOST_STATES = {
         "setup": "scheduler = library.Scheduler(optimizer)",
         "body": "scheduler.update_rate()",
     },
-    "count in a function": {
-        "setup": "count = 0",
-        "body": "library.set_rate(optimizer, count); count += 1",
-    },
-    "count in a method": {
-        "setup": "count, scheduler = 0, library.Scheduler(optimizer)",
-        "body": "scheduler.set_step(count); count += 1",
-    },
-    "count in a step": {
-        "setup": "count = 0",
-        "body": "count += 1\nlibrary.train_step(trainer, model(batch), weight=count)\ncontinue",
-    },
     "script_library.call_count": {"body": "batch = batch * library.compute_weight()"},
     "script_library.call_count by name": {
         "setup": "from script_library import compute_weight",
@@ -174,7 +172,34 @@ LOST_STATES = {
         "body": "bank[500 + trainer.step_index] = 1; batch = batch + bank.sum()",
     },
 }
+COUNTED_STEP = "count += 1; batch = batch * count\n"
 RESTORED_STATES = [
+    {"setup": "count = 0", "body": "library.set_rate(optimizer, count); count += 1"},
+    {
+        "setup": "count, scheduler = 0, library.Scheduler(optimizer)",
+        "body": "scheduler.set_step(count); count += 1",
+    },
+    {
+        "setup": "count = 0",
+        "body": "count += 1\nlibrary.train_step(trainer, model(batch), weight=count)\ncontinue",
+    },
+    {
+        "setup": "count, best_step, losses = 0, 0, []",
+        "body": COUNTED_STEP + "losses += 500 * [0.5]\nif count == 3: best_step = count\n"
+        "library.save_checkpoint(optimizer, best_step, losses)",
+    },
+    {
+        "setup": "count, checkpointer = 0, library.Checkpointer(optimizer)",
+        "body": COUNTED_STEP + "if count == 3: checkpointer.step('best')",
+    },
+    {
+        "setup": "count = 0",
+        "body": COUNTED_STEP + "if count == 5: model.register_forward_hook(lambda *_: None)",
+    },
+    {
+        "setup": "import collections; recent = collections.deque(maxlen=3)",
+        "body": "recent.append(bool(batch > 3)); batch = batch + sum(recent)",
+    },
     {"setup": "generator = np.random.default_rng(0)", "body": "batch = batch * generator.random()"},
     {
         "setup": "generator = torch.Generator().manual_seed(0)",

@@ -1,5 +1,6 @@
 """The values in a script's frames through which a call can reach a step or a metric."""
 
+import contextlib
 import dataclasses
 from collections.abc import Sequence
 from types import FrameType, ModuleType
@@ -19,7 +20,7 @@ class Sinks:
 
     of_steps: frozenset[AccessPath] = frozenset()
     of_results: frozenset[AccessPath] = frozenset()
-    """The script may pass these a mean that is only logged, so a difference is no warning."""
+    """Those that get a metric, or a value whose effect is unknown."""
     schedulers: dict[str, object] = dataclasses.field(default_factory=dict)
     """The objects other than an LRScheduler that hold an optimizer or one of its groups."""
 
@@ -66,8 +67,9 @@ def _list_variables(frame: FrameType) -> dict[AccessPath, Any]:
 def _list_attributes(value: object) -> list[object]:
     if is_library(str(type(value).__module__)):
         return list(get_record_attributes(value).values())
-    attributes = getattr(value, "__dict__", None)
-    return list(attributes.values()) if type(attributes) is dict else []
+    with contextlib.suppress(AttributeError):  # This runs no `__getattr__`.
+        return list(object.__getattribute__(value, "__dict__").values())
+    return []
 
 
 def _list_methods(path: AccessPath, kind: type) -> set[AccessPath]:

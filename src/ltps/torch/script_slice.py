@@ -223,7 +223,8 @@ class _Slicer:
         for path, store in () if called_names & _CLOCK_FUNCTIONS else stores.items():
             self._add_store(path, store)
         # The tests around these calls matter, but no later step depends on their arguments.
-        self._statement_count += bool({"step", "average_metrics"} & called_names)
+        is_validation = bool(self._sinks) and "average_metrics" in called_names
+        self._statement_count += "step" in called_names or is_validation
         if len(self._is_result_used) < _MAX_CALL_DEPTH:
             for name in sorted(called_names & self._functions.keys()):
                 uses = self.slice_call(self._functions[name], uses, is_in_slice, own_uses)

@@ -50,7 +50,7 @@ _MODULE_SAMPLE_SIZE = 8
 """Likewise for a module's parameters, and for its buffers."""
 _MAX_TEXT_LENGTH = 64
 _MAX_SITE_COUNT = 256
-_RESULT_GROUP, _ARGUMENT_GROUP = "return", "an argument"
+_RESULT_GROUP = "return"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -133,6 +133,8 @@ class VariableMonitor:
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
         self._alias_names: set[str] = set()
+        self._counter_names: set[str] = set()
+        """Those that reach a sink of the steps. All workers must count the same steps."""
         self._edit_count = 0
         self._repeated_edits: dict[str, str] = {}
         """Of the variables that regained their saved values in a step that changed an option."""
@@ -311,6 +313,9 @@ class VariableMonitor:
     def _read_values(self) -> dict[str, str]:
         values = self._find_slots()
         self._saved_values = self._values.save_values(self._slots, self._loop_count)
+        for name in self._counter_names & self._saved_values.values.keys():
+            if (slot := self._slots[name]).may_be_guard and type(slot.value) is int:
+                self._add_value(values, name, slot.value, CarriedVariable((), Store.CUMULATIVE))
         return self._describe_slots(()) | values
 
     def _find_slots(self) -> dict[str, str]:
@@ -319,8 +324,8 @@ class VariableMonitor:
         has_objects, self._slots = False, {}
         for frame, line in self.generate_frames():
             sinks = self._sinks.get(frame.f_code, Sinks())
-            location = frame.f_code.co_filename, line, sinks.of_steps
-            for variable in (variables := find_carried_variables(*location)):
+            location = frame.f_code.co_filename, line
+            for variable in find_carried_variables(*location, frozenset()):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
                 if isinstance(modulus, tuple):
@@ -329,16 +334,25 @@ class VariableMonitor:
                     name, value = f"{name} % {modulus}", value % modulus
                 self._add_value(values, name, value, variable)
                 self._add_variable_slot(frame, variable.path)
-            if not has_objects and (paths := find_step_inputs(*location)):
-                self._find_objects(frame, paths)
+            inputs = frozenset[AccessPath]()
+            if not has_objects and (inputs := find_step_inputs(*location, sinks.of_steps)):
+                paths = find_step_inputs(*location, frozenset())
+                others = {path for path in inputs if str(path[0]) not in sinks.schedulers}
+                self._find_objects(frame, paths | others)
                 has_objects = True
                 for path in paths:
                     self._add_variable_slot(frame, path)
-            results = find_carried_variables(*location[:2], sinks.of_steps | sinks.of_results)
-            for path in find_loop_results(frame.f_code.co_filename, line):
+            for path in find_loop_results(*location):
                 self._add_variable_slot(frame, path, _RESULT_GROUP)
-            for path in {item.path for item in results} - {item.path for item in variables}:
-                self._add_variable_slot(frame, path, _ARGUMENT_GROUP)
+            # A sink's argument may be only logged, so it must not prevent any other restore.
+            arguments = find_carried_variables(*location, sinks.of_steps | sinks.of_results)
+            for path in inputs | {variable.path for variable in arguments}:
+                self._add_variable_slot(frame, path, f"argument {path[0]}", is_argument=True)
+            self._counter_names.update(
+                ".".join(map(str, variable.path))
+                for variable in find_carried_variables(*location, sinks.of_steps)
+                if variable.store is Store.CUMULATIVE
+            )
             for path in self._loop_targets.get(frame.f_code, ()):
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
@@ -364,10 +378,11 @@ class VariableMonitor:
             self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
         return descriptions
 
-    def _add_variable_slot(self, frame: FrameType, path: AccessPath, group: str = "") -> None:
+    def _add_variable_slot(
+        self, frame: FrameType, path: AccessPath, group: str = "", is_argument: bool = False
+    ) -> None:
         assign = functools.partial(set_variable, frame, path[0])
-        value = get_variable(frame, path[0])
-        slot = Slot(value, assign, group, bool(group), may_be_guard=group == _ARGUMENT_GROUP)
+        slot = Slot(get_variable(frame, path[0]), assign, group, bool(group), is_argument)
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
@@ -387,7 +402,9 @@ class VariableMonitor:
             name = f"{name}.{key}"
             slot = slot._replace(value=member, assign=functools.partial(_set_member, owner, key))
         else:  # The script passes the whole object on.
-            is_member = slot.group not in ("", _RESULT_GROUP, _ARGUMENT_GROUP)
+            is_member = slot.group not in ("", _RESULT_GROUP) and not slot.group.startswith(
+                "argument "
+            )
             if not (is_member or callable(slot.value) or self._is_managed(slot.value)):
                 for key in list(get_record_attributes(slot.value)):
                     self._add_slot(name, slot._replace(group=name), (key,))
@@ -411,7 +428,9 @@ class VariableMonitor:
             for name, item in sinks.schedulers.items():
                 if not (id(item) in known_ids or self._is_managed(item)):
                     known_ids.add(id(item))
-                    self._schedulers.append(ObjectState(name, item, ("step",), self._model, scope))
+                    self._schedulers.append(
+                        ObjectState(name, item, ("optimizer",), self._model, scope)
+                    )
 
     def _list_objects(self) -> list[ObjectState]:
         return [*self._objects.values(), *self._schedulers]

@@ -26,6 +26,7 @@ _ITEM_BYTES = 64
 """What each item of a container counts as, which bounds the time of a comparison."""
 _FLAG_TYPES = (bool, np.bool_, str, type(None))
 _GUARD_TYPES = (int, np.integer, *_FLAG_TYPES)
+_HOOK_GROUP = "the model's hooks"
 _HOOK_NAMES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
 _CONTAINER_TYPES = (list, tuple, set, deque, dict)
 
@@ -38,7 +39,7 @@ class Slot(NamedTuple):
     is_result: bool = False
     """Whether the script may only log it, so that another value is no reason for a warning."""
     may_be_guard: bool = False
-    """Whether it is left alone if it has the type of a guard, and changes in few steps."""
+    """Whether it is left alone if it changes in under half of the steps, as a branch's do."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -122,7 +123,7 @@ class VariableValues:
                 saved.unsaved[name] = group, type(value).__name__
         hooks = (hook for hooks in self._hooks if hooks for hook in hooks.values())
         if count := sum(not is_library(getattr(hook, "__module__", "") or "") for hook in hooks):
-            saved.unsaved["the model's hooks"] = "", f"{count} hooks"  # Any value may guard them.
+            saved.unsaved[_HOOK_GROUP] = _HOOK_GROUP, str(count)
         return saved
 
     def restore_values(
@@ -147,7 +148,10 @@ class VariableValues:
             if name not in saved.values and self._is_left_alone(name, slot):
                 continue
             value = decode_value(data)
-            if data != history.data and not slot.is_result and _is_guard(value, name in counters):
+            is_counter = name in counters and not isinstance(value, _CONTAINER_TYPES)
+            may_guard_hook = _HOOK_GROUP in skipped_groups and not (slot.group or is_counter)
+            is_guard = may_guard_hook or _is_guard(value, name in counters)
+            if data != history.data and not slot.is_result and is_guard:
                 skipped_groups.add(slot.group)
             target = history.loop_value if name in saved.values else history.first_value
             loads.append((is_assigned, name in saved.values, name, target, value))
@@ -177,15 +181,16 @@ class VariableValues:
 
         They are skipped if the edit has added a total, or changed the structure of one.
         """
-        results = {}
+        results, changed_groups = {}, set()
         for name, slot in slots.items():
             first_value = self._histories[name].first_value
             if slot.is_result and name in saved.values:
-                if not _has_structure(decode_value(saved.values[name][0]), first_value):
-                    return
                 results[name] = slot
+                if not _has_structure(decode_value(saved.values[name][0]), first_value):
+                    changed_groups.add(slot.group)
             elif slot.is_result and isinstance(first_value, int | float) and not first_value:
-                return
+                changed_groups.add(slot.group)
+        results = {name: slot for name, slot in results.items() if slot.group not in changed_groups}
         groups = {slot.group for slot in results.values()}
         unsaved = {name: item for name, item in saved.unsaved.items() if item[0] in groups}
         self.restore_values(results, loop_count, SavedValues(saved.values, unsaved), set())
@@ -241,8 +246,8 @@ class VariableValues:
 
     def _is_left_alone(self, name: str, slot: Slot) -> bool:
         history = self._histories[name]
-        is_rare = 2 * history.change_count < self.step_count - history.first_step
-        return slot.may_be_guard and is_rare and _is_guard(slot.value, False)
+        step_count = self.step_count - history.first_step
+        return slot.may_be_guard and 2 * history.change_count < step_count
 
     def _update_history(self, name: str, value: Any, loop_count: int) -> _History:
         key, history = self._compute_key(value), self._histories.get(name)
@@ -352,9 +357,11 @@ def _is_guard(value: Any, is_counter: bool) -> bool:
         return True
     if not isinstance(value, _CONTAINER_TYPES):
         return isinstance(value, _GUARD_TYPES) and not is_counter
-    items = value.values() if isinstance(value, dict) else value
-    types = _GUARD_TYPES if isinstance(value, tuple) and not is_counter else _FLAG_TYPES
-    return bool(items) and all(isinstance(item, types) for item in items)
+    if isinstance(value, dict):
+        return bool(value) and all(isinstance(item, _FLAG_TYPES) for item in value.values())
+    types = _GUARD_TYPES if isinstance(value, tuple) and not is_counter else str
+    is_window = isinstance(value, deque)
+    return bool(value) and not is_window and all(isinstance(item, types) for item in value)
 
 
 def _has_structure(saved: Any, first_value: Any) -> bool:
