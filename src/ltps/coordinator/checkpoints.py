@@ -386,7 +386,7 @@ class CheckpointScheduler:
             self._send_announcement(pending)
         # Until its first step, a `--restart` holds the parts in memory, and so erases nothing.
         if checkpoint_id.step or not self._catalog.run.is_tentative:
-            replicas.request_copies(self._cluster.connectivity.usable_servers)
+            replicas.request_copies(self._cluster.connectivity.replica_servers)
         if (
             pending.manifest is None
             and self._cluster.model
@@ -455,4 +455,4 @@ class CheckpointScheduler:
             if manifest
         }
         for replicas in self._saved_replicas.values() if self._generation.servers else ():
-            replicas.request_copies(self._cluster.connectivity.usable_servers)
+            replicas.request_copies(self._cluster.connectivity.replica_servers)

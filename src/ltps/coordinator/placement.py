@@ -10,7 +10,7 @@ from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
-from ltps.coordinator.replicas import REPLICA_COUNT, Stores
+from ltps.coordinator.replicas import REPLICA_COUNT, Stores, get_host_ids
 
 
 class Connectivity:
@@ -19,6 +19,8 @@ class Connectivity:
     def __init__(self, membership: Membership, clock: ActiveClock) -> None:
         self.usable_servers: list[Member] = []
         """The responsive servers, without a greedy vertex cover of the failed paths."""
+        self.replica_servers: list[Member] = []
+        """Those, and if they are on one host, the others that have no failed path to them."""
         self._membership = membership
         self._clock = clock
         self._failed_paths: list[tuple[Member, Member]] = []
@@ -55,7 +57,20 @@ class Connectivity:
             self._healthy_time = self._clock.now
         excluded = _cover_paths(self._failed_paths, generation) if self.is_settled else []
         usable = [member for member in servers if member not in excluded]
-        self.usable_servers = usable if len(usable) >= REPLICA_COUNT else servers
+        replica_servers = self._add_replica_servers(usable, servers)
+        if not usable or len(replica_servers) < REPLICA_COUNT:
+            usable = replica_servers = servers
+        self.usable_servers, self.replica_servers = usable, replica_servers
+
+    def _add_replica_servers(self, usable: list[Member], servers: list[Member]) -> list[Member]:
+        """A server that only workers or other unusable servers cannot reach can store replicas."""
+        selected = list(usable)
+        if len(get_host_ids(usable)) < REPLICA_COUNT:
+            paths = set(self._failed_paths)
+            for member in (item for item in servers if item not in usable):
+                if not any((member, item) in paths or (item, member) in paths for item in selected):
+                    selected.append(member)
+        return selected
 
     def find_unreachable_server(self, worker: Member, servers: list[Member]) -> Member | None:
         unreachable = self._unreachable_servers.get(worker, ())

@@ -125,7 +125,7 @@ class RecoveryAttempt:
         if not (membership.has_job_started or self._catalog.has_committed):
             self._store_check = check_stores(cluster)
         cluster.run.accept_launch(self._servers)
-        if len(get_active_stores(usable)) < REPLICA_COUNT:
+        if len(get_active_stores(cluster.connectivity.replica_servers)) < REPLICA_COUNT:
             raise RecoveryBlockedError(f"checkpoints need {REPLICA_COUNT} stores, but 1 is running")
         return cluster.model
 
