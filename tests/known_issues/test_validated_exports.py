@@ -1,5 +1,7 @@
 """An export must have the weights of its metric."""
 
+from safetensors.numpy import load_file
+
 from ltps.exchange.assignment import ExitCode
 from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import (
@@ -23,3 +25,20 @@ def test_metric_of_a_copy_that_runs_beside_the_model_passes_no_threshold(jobs):
     settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 5}
     job = jobs.run_job(write_job(jobs, script, settings), None)
     assert job.process.returncode == ExitCode.FAILED
+
+
+@mark_known_issue("a best checkpoint has the state from before the code that a restore repeats")
+def test_best_checkpoint_has_the_buffers_that_changed_before_its_validation(jobs):
+    script = """
+    model = UseCounts(1)
+    model.register_buffer("update_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(2):
+            for _ in trainer.iterate_batches(range(3)):
+                trainer.minimize_loss(model(0))
+            model.update_count += 1
+            trainer.average_metrics({"score": -model.eval().update_count})
+            model.train()
+    """
+    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))
+    assert load_file(job.output_directory / "best/model.safetensors")["update_count"] == 1

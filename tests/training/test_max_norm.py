@@ -1,8 +1,10 @@
 """A lookup with `max_norm` renormalizes its stored rows, whether or not they get a gradient."""
 
 import pytest
+from safetensors.numpy import load_file
 
 from tests.support.scripts import (
+    BEST_SCORE,
     SINGLE_WORKER,
     STOP_SIGNAL,
     assert_equals_pytorch,
@@ -136,3 +138,21 @@ def test_periodic_checkpoint_loses_no_renormalized_row(jobs, epoch_count):
     job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
     row_count = step_count - 1  # The job may finish before the last validation.
     assert job.load_model()["weight"][:row_count, 0].round(4).tolist() == [0.5] * row_count
+
+
+def test_best_checkpoint_has_the_buffers_that_precede_a_lookup(jobs):
+    script = """
+    model = nn.Embedding.from_pretrained(torch.ones(9, 4), False, max_norm=1, sparse=True)
+    model.register_buffer("update_count", torch.zeros(()))
+    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+        for epoch in range(2):
+            for index in trainer.iterate_batches(range(3)):
+                trainer.minimize_loss(model(torch.tensor(0)).sum())
+                model.update_count += 1
+                with torch.no_grad():
+                    model(torch.tensor(1 + index))
+            trainer.average_metrics({"score": -model.eval().update_count})
+            model.train()
+    """
+    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))
+    assert load_file(job.output_directory / "best/model.safetensors")["update_count"] == 3

@@ -203,6 +203,14 @@ class LocalState:
             if buffer.equal(other):
                 buffer.data.copy_(own)
 
+    def has_changed_buffers(self) -> bool:
+        """Return whether this worker's own buffers differ from those of the last snapshot."""
+        self.restore_own_buffers()
+        buffers, earlier = self._get_buffers(), self._snapshot_buffers
+        return buffers.keys() != earlier.keys() or any(
+            not value.equal(earlier[name]) for name, value in buffers.items()
+        )
+
     def restore_non_finite_buffers(self) -> None:
         """Undo a discarded batch's effect on each buffer to which it added non-finite values."""
         for name, buffer in self._get_buffers().items():

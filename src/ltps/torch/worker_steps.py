@@ -114,13 +114,15 @@ class WorkerSteps:
     def _must_repeat_lookups(self) -> bool:
         """Return whether a lookup has changed rows since the state that is offered for this step.
 
-        A shard's snapshot may precede that change, so a restore must repeat the lookup.
+        A shard's snapshot may precede that change, so a restore must repeat the lookup. Newer
+        buffers take precedence, since a best checkpoint exports those of the offered state.
         """
         tables = self._replica.tables.values()
         return (
             self._offered_generation == self.state.generation
             and self._offered_state is not None
             and (self._has_renormalized_rows or any(item.has_renormalized_ids() for item in tables))
+            and not self._local_state.has_changed_buffers()
         )
 
     def push_rows(self) -> None:
