@@ -19,3 +19,20 @@ Broadcasting buffers in every step, as DistributedDataParallel does, would overw
 No step can follow `job.step_count`, so a best checkpoint of that step waits for the final states and has their buffers.
 
 **Tests.** Those on buffers in tests/training/test_checkpoint_consistency.py and test_validated_version.py.
+
+## Open: a best checkpoint lacks the buffers that changed before its validation
+
+**Found by** an independent model tester of the job's result; release 0.3 has it too.
+
+**Symptom.** After an epoch, a script ran `update_bn` and validated. The error of 0.136 passed the threshold, and the best checkpoint's was 1074, with the verdict `good`. A moving average in buffers
+that is updated after `trainer.step()` is exported one update too early.
+
+**Cause.** The best checkpoint has the state from `trainer.step()` or from the loop's end, since a restore repeats the code after that. Its export has the same buffers.
+
+**Failed attempt.** Offering the current buffers with that earlier position gave the right export. A resume from that checkpoint then applied the change twice (a count of 3 instead of 2), so it was undone.
+
+**Rejected.** Refusing such a mean would fail the documented `update_bn` after the last loop, whose final checkpoint is right.
+
+**Not built.** A state needs two sets of buffers, one for the export and one for the restore. That extends the checkpoint format.
+
+**Test.** tests/known_issues/test_validated_exports.py.

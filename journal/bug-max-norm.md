@@ -29,8 +29,13 @@ one step without batches follows if a checkpoint of that step may have begun.
 
 **Rejected.** Dropping such a checkpoint would save none of a script that validates after every step. Storing the ids changes the checkpoint format, and they can exceed the state's limit.
 
-**Cost.** Such a restore repeats the validation, and the last iteration if the validation is within the loop.
+**Failed attempt.** The first version kept the earlier state although buffers had changed, and a model tester got a best checkpoint without its last update of a moving average. Changed buffers now take precedence.
+
+**Cost.** Such a restore repeats the validation, and the last iteration if the validation is within the loop. A script that omits `trainer.step()` while `is_skipping` then loses the code after that call
+once, with a warning, also after a crash.
+
+**Open.** If buffers change between the step and the checkpoint's state, that one renormalization is still lost. tests/known_issues/test_validated_exports.py.
 
 **Limit**, by reading. The final state of a worker whose partition ends early follows its last lookups, which a periodic checkpoint of exactly that step can lack.
 
-**Tests.** The last two of tests/training/test_max_norm.py. `test_periodic_checkpoint_loses_no_renormalized_row` does not depend on the checkpoint's timing, and failed in both forms without the fix.
+**Tests.** The last three of tests/training/test_max_norm.py. `test_periodic_checkpoint_loses_no_renormalized_row` does not depend on the checkpoint's timing, and failed in both forms without the fix.

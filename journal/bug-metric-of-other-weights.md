@@ -39,6 +39,7 @@ A stance of the script's own takes precedence. `flex_attention`, `torch.cond` an
 **Rejected.** A side effect in the traced hook shows that the model ran, but not with which weights. A custom operator would stay in exported graphs.
 
 **Cost.** Such a validation loses the compiler's speedup. A script that trains in evaluation mode runs one eager step after each `model.eval()` within its loop.
+The private `torch._dynamo.export` and `explain` fail under that stance, so a script must call them after its `with` block.
 
 **Limit.** A compiled validation within a loop stays invisible without `model.eval()`, or if that call is itself compiled. The weights at `average_metrics` then decide.
 

@@ -1,4 +1,4 @@
-"""An export must have the weights of its metric."""
+"""An export must have the weights and buffers of its metric, and the rows of its validations."""
 
 from safetensors.numpy import load_file
 
@@ -9,6 +9,7 @@ from tests.support.scripts import (
     SINGLE_WORKER,
     write_job,
 )
+from tests.training import test_max_norm as max_norm
 
 
 @mark_known_issue("a copy that runs beside the model cannot be told from a teacher")
@@ -42,3 +43,14 @@ def test_best_checkpoint_has_the_buffers_that_changed_before_its_validation(jobs
     """
     job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))
     assert load_file(job.output_directory / "best/model.safetensors")["update_count"] == 1
+
+
+@mark_known_issue("the state with the newer buffers follows the lookup", strict=False)
+def test_restore_keeps_the_renormalized_rows_of_a_script_that_changes_buffers(jobs, monkeypatch):
+    script = max_norm.VALIDATED_STEPS.replace(
+        "def validate(index):",
+        "model.register_buffer('count', torch.zeros(()))\n\n"
+        "def validate(index):\n    model.count += 1",
+    )
+    monkeypatch.setattr(max_norm, "VALIDATED_STEPS", script)
+    max_norm.test_periodic_checkpoint_loses_no_renormalized_row(jobs, epoch_count=1)
