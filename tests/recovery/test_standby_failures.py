@@ -70,6 +70,22 @@ def test_job_survives_an_etcd_outage_during_its_last_evaluation(jobs, etcd, tmp_
     np.testing.assert_array_equal(job.load_model()["weight"], 5)
 
 
+def test_job_exits_if_etcd_is_lost_in_its_last_evaluation(jobs, etcd, tmp_path):
+    marker = tmp_path / "evaluating"
+    (tmp_path / "evaluate.py").write_text(
+        f"import os, time\nos.mkdir('{marker}')\nwhile os.path.exists('{marker}'): time.sleep(0.1)"
+    )
+    settings = {"job.step_count": 5, "job.evaluation_script": "evaluate.py"}
+    job_file = write_job(jobs, etcd, settings | {"cluster.stall_timeout_s": 20})
+    job = jobs.start_node(job_file, "output", run_coordinator=True, **TRAINING_ROLES)
+    wait_while_running(job, marker.exists)
+    etcd.kill_member(0)
+    wait_while_running(job, lambda: "the metadata store failed" in job.read_output())
+    time.sleep(4)  # The lease expires.
+    marker.rmdir()
+    wait_for_exit(job, 60, ExitCode.STALLED)
+
+
 def test_job_survives_an_etcd_outage_around_its_final_checkpoint(jobs, etcd):
     in_step = f"""
 if batch == 10: trainer.average_metrics({{"weight": 10.0}})

@@ -390,7 +390,7 @@ class HostLauncher:
 
         def is_done() -> bool:
             has_processes = self._supervisor.has_processes("coordinator", "server")
-            is_lost = client.is_leader_lost() and not has_processes
+            is_lost = client.is_leader_stalled() or (client.is_leader_lost() and not has_processes)
             return bool(client.result) or is_lost or len(self._signals) > signal_count
 
         self._wait_until(lambda: is_done() or client.is_leader_silent())

@@ -54,10 +54,13 @@ class LauncherNode(CoordinatorClient):
 
     def is_leader_lost(self) -> bool:
         """A host without a coordinator waits for another host's, which may have to restart."""
-        cluster = self._context.config.cluster
         if not (self._is_collector or self._is_refused):
-            return self.is_leader_silent(cluster.stall_timeout_s / cluster.failure_timeout_s)
+            return self.is_leader_stalled()
         return self.is_leader_silent(3)
+
+    def is_leader_stalled(self) -> bool:
+        cluster = self._context.config.cluster
+        return self.is_leader_silent(cluster.stall_timeout_s / cluster.failure_timeout_s)
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, LogBatch | LogAcknowledgment):
