@@ -309,3 +309,16 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 """
     with mock.patch.dict(os.environ, {SOURCE_CRC_VARIABLE: "1"}):
         assert len(train_script(tmp_path, script, {3: "step_count"})) == 5
+
+
+def test_persistent_loaders_that_take_turns_keep_their_seeds(tmp_path):
+    script = """
+first, second = (DataLoader(range(2), num_workers=1, persistent_workers=True) for _ in range(2))
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch, torch.rand(()).item())
+        if not trainer.is_skipping:
+            list(second if epoch % 2 else first)
+"""
+    assert train_script(tmp_path, script, {4: "preemption"}) == train_script(tmp_path, script, {})

@@ -12,6 +12,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from ltps.torch.random_state import States, get_generator_state, set_generator_state
+from ltps.torch.script_frames import generate_frames
 from ltps.torch.script_optimizers import find_other_instances
 
 SEED_PREFIX = "base seed "
@@ -34,7 +35,7 @@ class PersistentLoaders:
     def create_iterator(self, loader: DataLoader[Any], create: Callable[[Any], Any]) -> Any:
         if not (loader.persistent_workers and loader.num_workers) or loader._iterator is not None:
             return create(loader)
-        kind = f"{SEED_PREFIX}{type(loader.dataset).__name__} {loader.batch_size}"
+        kind = f"{SEED_PREFIX}{_find_name(loader)} {type(loader.dataset).__name__}"
         names = (f"{kind} {index}" for index in itertools.count())
         name = next(item for item in names if item not in self._loaders)
         generator, saved = loader.generator, self._saved_states.pop(name, None)
@@ -62,3 +63,12 @@ class PersistentLoaders:
         }
         if self._saved_states:
             self._restored_loaders.update(find_other_instances(DataLoader, ()))
+
+
+def _find_name(loader: object) -> str:
+    """Return its outermost variable, since a resumed script may start loaders in another order."""
+    for frame, _ in reversed(list(generate_frames(None))):
+        for name, value in list(frame.f_locals.items()):
+            if value is loader:
+                return str(name)
+    return ""
