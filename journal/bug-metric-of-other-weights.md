@@ -36,6 +36,9 @@ which has the documented teacher. It would also refuse a correct call with the m
 **Fix.** With `checkpoint.best_metric`, the compiler's stance is `force_eager` from `model.eval()` or a loop's end until `model.train()`, the next loop or the end of a step.
 A stance of the script's own takes precedence. `flex_attention`, `torch.cond` and `torch.export` ran under that stance with PyTorch 2.13.
 
+**Failed attempt.** At first, `model.train()` ended the stance within a compiled function too. A model tester showed that PyTorch then raises for `fullgraph=True`, since it has compiled no frame.
+By reading, such a call on another thread raises too if it spans the end of a validation.
+
 **Rejected.** A side effect in the traced hook shows that the model ran, but not with which weights. A custom operator would stay in exported graphs.
 
 **Cost.** Such a validation loses the compiler's speedup. A script that trains in evaluation mode runs one eager step after each `model.eval()` within its loop.

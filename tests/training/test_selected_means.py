@@ -376,6 +376,7 @@ def test_only_validations_bypass_the_compiled_code(jobs):
             with torch.compiler.set_stance("force_eager"):
                 model.eval().train()
                 assert not is_compiled()
+            torch.compile(lambda: model.train()(torch.ones(1)), backend="eager", fullgraph=True)()
     assert is_compiled()
     """
     jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))

@@ -3,7 +3,9 @@
 import contextlib
 import functools
 import os
+import sys
 import time
+import traceback
 import warnings
 from collections.abc import Callable
 from typing import Any
@@ -163,6 +165,12 @@ class ValidationMonitor:
                 callback()
 
 
+def _is_in_compiled_function() -> bool:
+    """With `fullgraph`, a call that began eagerly raises if it ends under the default stance."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_globals is vars(eval_frame) for frame, _ in frames)
+
+
 @functools.cache
 def _install_mode_wrapper() -> None:
     """A compiled model runs no hook, but a script still calls its `eval`."""
@@ -173,7 +181,8 @@ def _install_mode_wrapper() -> None:
         monitor = None if torch.compiler.is_compiling() else ValidationMonitor._instance
         if monitor and module is monitor._model:
             if mode:
-                monitor.end_eager_passes()
+                if not _is_in_compiled_function():
+                    monitor.end_eager_passes()
             else:
                 if monitor._weights:
                     monitor._run_callback(monitor._weights.record_eval_call)
