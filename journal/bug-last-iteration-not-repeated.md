@@ -25,4 +25,6 @@ without that, an earlier best checkpoint became the job's result. A launcher dow
 
 **Cost.** One more checkpoint in such a rerun.
 
+**Open**, found by a model tester of this fix. If the repeated iteration has the best score, `DIR/best` is still the stop's checkpoint of that step, with the earlier buffers. See bug-exported-buffers.md.
+
 **Tests.** The two on the repeated last iteration in tests/training/test_selected_means.py.
