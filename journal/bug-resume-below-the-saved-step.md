@@ -26,22 +26,21 @@ A store that is behind names the manifest that it has lost, and the launch exits
 A model tester of the job's result found that the witnesses blocked a restored backup with exit code 6, even with `--resume`, if another host was permanently lost: the option only counted once no server was missing.
 It now skips that check (`test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_missing`), and [abandons the missing host's checkpoints](bug-revived-history.md).
 
-**After a reboot.** Without witnesses, the launch started after its wait, and so still resumed an older checkpoint from a reverted disk while the other host was absent. That equals a power loss after which one host stays down,
-and was first left open so that such a relaunch needs no operator. It now exits with 6 if fewer than `cluster.server_count` servers run and a used store has no witness. A replacement, a lower count or `--resume` states that the host is gone.
-With etcd, which names every saved checkpoint, the launch still starts; a model tester showed that the first version stopped it needlessly.
-Comparing a store's change times would have kept the automatic relaunch, but misses a volume's snapshot.
+**Tried and undone.** After a reboot, a launch with fewer than `cluster.server_count` servers exited with 6 unless it had `--resume` or etcd named the checkpoint. That made the expected failure pass.
+A model tester then showed that an ordinary power loss after which one of three hosts stays down needed an operator, as did every such relaunch in new containers, although the manual promises that a majority resumes.
+The old bug needs a disk that undoes an `fsync`, and still gives a right model, so it is the lesser one. Comparing a store's change times would detect a backup, but not a volume's snapshot.
 
 | What remains | Why |
 |---|---|
-| After a reboot, reverted disks and a host that is replaced or retired resume an older checkpoint | That equals the loss of one disk in a cluster whose containers or machines have all restarted. No further host is to come, so waiting shows nothing, and stopping would make every such loss need an operator |
+| After a reboot, reverted disks and a host that is replaced, or absent for the whole wait, resume an older checkpoint | That equals a power loss after which one host stays down. Stopping there would make every such relaunch need an operator |
 | All stores are restored from a backup, and none is missing | That is how an operator returns to a backup |
 | A volume advances on another host, is reverted, and returns to its first host | That host's witness is outdated too |
 
 All three need a disk that undoes an `fsync`. Disks that are *lost*, on any number of hosts, never gave an older checkpoint: an empty store has a new id and no vote. The guarantee therefore needs no limit on their number.
 
-**Cost.** Without witnesses, a launch with a missing server exits with 6, or with `--resume` starts after 294 s instead of 12 s, with default timeouts. That includes a power loss after which a host stays down. Each store has a file of about 150 bytes in `/dev/shm`.
+**Cost.** Without witnesses, a launch with a missing server starts after 294 s instead of 12 s, with default timeouts. Each store has a file of about 150 bytes in `/dev/shm`.
 
 **Tests.** tests/recovery/test_cold_start.py, and `test_stores_behind_a_link_are_exported_and_start_a_job` in
 tests/recovery/test_replica_hosts.py.
 
-**Open.** The older checkpoint after a reboot and a replacement has an expected failure in tests/known_issues/test_lost_hosts.py.
+**Open.** The older checkpoint after a reboot has an expected failure in tests/known_issues/test_lost_hosts.py.

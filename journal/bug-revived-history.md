@@ -21,8 +21,8 @@ Independent model testers of the fix found them.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A backup also resumed without `--resume`, and the returning host's checkpoint outranked the steps delivered since | Only that option started a branch | With a missing server, that launch [exits with 6](bug-resume-below-the-saved-step.md). With a replacement or a lower `cluster.server_count`, it starts a branch |
-| After a `--resume` with a replacement for the missing host, the old host returned and its step 40 was continued, with exit code 0 | The replacement gets the missing vote, so no server counted as missing | Unless the witnesses prove the checkpoint to be the newest, every `--resume` starts a branch, and so does any launch that lacks a recorded store |
+| A backup also resumed without `--resume`, and the returning host's checkpoint outranked the steps delivered since | Only that option started a branch | With a replacement or a lower `cluster.server_count`, that launch starts a branch. With a missing server, this is still open |
+| After a `--resume` with a replacement for the missing host, the old host returned and its step 40 was continued, with exit code 0 | The replacement gets the missing vote, so no server counted as missing | Unless the witnesses prove the checkpoint to be the newest, every `--resume` starts a branch, and so does a launch with all expected servers that lacks a recorded store |
 | A returning coordinator's host made an abandoned step the best checkpoint and the model | The leader took the manifest in its outdated metadata for a retained one, the launcher offered its score by step, and it kept the better score in `DIR/best` | Of the checkpoints before the newest branch, only the base and the record's best count, on the leader and in `DIR/best`. An earlier launch's score names its branch |
 | `ltps export` of two diverged branches chose the abandoned one | `select_run` did not compare the branches | It refuses them |
 
@@ -37,5 +37,8 @@ And a returning coordinator whose rerun was refused kept an abandoned model of t
 
 **Limits.** The logs of a returning coordinator's host name the abandoned steps, so `ltps verify` reports promise 4, and the launch exits with 6 if the branch has not reached them. The manual says to empty that directory; moving `DIR/logs` does not suffice, since the host sends its own logs again.
 A launch without `--resume` starts no branch if, after a reboot, it has every store that its backup records: that equals an ordinary relaunch. A store that joined after the backup can then still outrank it.
+
+**Open.** A launch without `--resume` that misses a server starts no branch, since a newer checkpoint that arrives late must still be restored (promise 4). [Stopping that launch](bug-resume-below-the-saved-step.md) was tried and undone.
+tests/known_issues/test_abandoned_histories.py.
 
 **Tests.** tests/recovery/test_abandoned_histories.py, `test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint` and `test_stores_of_diverged_branches_are_refused`.

@@ -13,7 +13,7 @@ only in a word that the user chose.
 
 | Option | Result |
 |---|---|
-| Require one `--output-directory` on all hosts | Rejected: released programs with per-host paths would stop, and a wrapper that does `cd nights/1` would still pass |
+| Require one `--output-directory` on all hosts | Tried: the expected failure passes. Undone, since released programs with per-host paths would stop, and a wrapper that does `cd nights/1` would still pass |
 | Compare the environment or the data | Rejected: both differ between the hosts of one run |
 | Compare start times | Rejected: hosts start in any order, and a scheduler can start the stale one last |
 | A run name in the job file | Not built: the night in `job.arguments`, or a secret per night, has that effect already |
@@ -31,7 +31,7 @@ The expected failure is in tests/known_issues/test_unawaited_servers.py.
 ## A shorter wait for a missing store
 
 Hosts 1 and 2 of three, both current, have the same stores as hosts 1 and 3 after host 1's volume was reverted to a snapshot from before host 3 left: a majority with one record and one manifest.
-The second pair would resume below the saved step. No content of the disks tells them apart. The hosts' [memory](bug-resume-below-the-saved-step.md) does, so the wait stays only after a reboot, and then ends with exit code 6.
+The second pair would resume below the saved step. No content of the disks tells them apart. The hosts' [memory](bug-resume-below-the-saved-step.md) does, so the wait stays only after a reboot.
 
 ## Exports count stores, not hosts
 

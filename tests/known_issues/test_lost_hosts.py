@@ -37,13 +37,12 @@ def test_crashed_night_that_was_deleted_is_trained_again(start_node):  # noqa: F
 
 
 @mark_known_issue("after a reboot, nothing shows that a disk was reverted")
-def test_reverted_disk_and_replaced_host_do_not_resume_an_older_checkpoint_after_a_reboot(jobs):
+def test_reverted_disk_and_absent_host_do_not_resume_an_older_checkpoint_after_a_reboot(jobs):
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
     saved_step = cold_start.revert_majority(hosts)
     cold_start.clear_witnesses(hosts)
     start_time = time.time()
-    hosts.erase_host("b")
-    job = hosts.start_hosts(overrides=cold_start.SHORT_WAIT)
+    job = hosts.start_hosts("ac", overrides=cold_start.SHORT_WAIT)
 
     def list_starts():
         return [item for item in job.read_events("generation_started") if item["time"] > start_time]

@@ -1,13 +1,13 @@
 """A host that returns must not revive the steps that a restored backup has abandoned."""
 
 import shutil
+import time
 
 import pytest
 from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
 from ltps.server.store_witness import get_witness_path
-from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
 from tests.support.scripts import (
     BEST_SCORE,
@@ -106,15 +106,6 @@ def test_returning_coordinator_sets_its_abandoned_model_aside_in_a_refused_rerun
     assert load_file(jobs.directory / "a/abandoned-model.safetensors")["counts"].item() == 4
 
 
-def test_etcd_lets_a_launch_without_a_host_resume_after_a_reboot(jobs):
-    with EtcdCluster(jobs.directory / "etcd") as etcd:
-        # The lease of the first launch lasts one failure timeout.
-        settings = {"metadata.etcd_endpoints": etcd.endpoints, "cluster.failure_timeout_s": 3}
-        hosts = BackupHosts(jobs, "", settings)
-        hosts.clear_witnesses()
-        assert hosts.run_hosts("ab", 4) == 4
-
-
 def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs):
     hosts = BackupHosts(jobs, "ab")
     hosts.clear_witnesses()
@@ -178,6 +169,7 @@ checkpoint.log_metrics({{"distance": abs(checkpoint.step - 4)}})
     wait_while_running(coordinator, marker.exists)
     for host in others:
         host.kill_host()
+    time.sleep(6)  # No event shows when the leader notices, and stops writing to the last store.
     marker.unlink()
     wait_for_exit(coordinator, 180)
     assert hosts.run_hosts("abc", 7, "--set=checkpoint.best_threshold=0.5") == 4

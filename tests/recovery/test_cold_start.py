@@ -74,22 +74,17 @@ def test_launch_waits_for_the_only_store_with_the_newest_checkpoint(jobs, has_re
     assert resume_with_late_hosts(hosts, "ac", "b") >= saved_step
 
 
-def test_reverted_disk_and_absent_host_do_not_resume_an_older_checkpoint_after_a_reboot(jobs):
+def test_newer_checkpoint_that_appears_after_the_wait_is_restored(jobs):
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1))
-    saved_step = revert_majority(hosts)
+    saved_step, start = revert_majority(hosts), time.time()
     clear_witnesses(hosts)
-    start_time = time.time()
-    job = hosts.start_hosts("ac", overrides=SHORT_WAIT)
-
-    def list_starts():
-        return [item for item in job.read_events("generation_started") if item["time"] > start_time]
-
-    wait_until(lambda: job.process.poll() is not None or list_starts(), timeout_s=180)
-    assert all(item["first_step"] >= saved_step for item in list_starts())
-    job.wait_for_exit(ExitCode.CHECKPOINT_LOST)
-    assert "lower cluster.server_count, or pass --resume" in job.read_output()
-    hosts.kill_hosts()
-    assert resume_with_late_hosts(hosts, "abc", "") >= saved_step
+    overrides = SHORT_WAIT | {"checkpoint.interval_s": 3600}
+    job = hosts.start_hosts("ac", overrides=overrides)
+    outdated = wait_for_next_event(job, "generation_started", start)
+    hosts.start_hosts("b", overrides=overrides)
+    restored = wait_for_next_event(job, "generation_started", outdated["time"], timeout_s=90)
+    assert outdated["first_step"] < saved_step <= restored["first_step"]
+    assert "only 2 of 3 servers are running" in job.read_output()
 
 
 def test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint(jobs):

@@ -45,14 +45,6 @@ def check_stores(cluster: Cluster) -> StoreCheck:
         # The record of a backup does not name the stores that joined the run later.
         may_be_backup = record and request.is_resume_forced and request.host_run
         return StoreCheck(needs_branch=bool(has_lost_store or may_be_backup))
-    # etcd names every saved checkpoint, and is not reverted with the disk of a store.
-    is_named_by_etcd = catalog.saved and cluster.config.metadata.etcd_endpoints
-    if (
-        record
-        and len(servers) < expected_count
-        and not (request.is_resume_forced or is_named_by_etcd)
-    ):
-        _require_witnesses(reports, wait_reason)
     timeout_s = get_pre_stall_timeout(cluster.config)
     if cluster.clock.now - cluster.declaration_time < timeout_s:
         raise RecoveryBlockedError(f"{wait_reason}, and have {timeout_s:g} s")
@@ -60,17 +52,9 @@ def check_stores(cluster: Cluster) -> StoreCheck:
         f"starting after {timeout_s:g} s although only {state}: "
         "the others' stores were not searched for a newer checkpoint"
     )
-    return StoreCheck(record is not None, warning)
-
-
-def _require_witnesses(reports: list[StoreReport], wait_reason: str) -> None:
-    """Raise unless it is known of each used store in `reports` whether its disk was reverted."""
-    if any(item.record and not (item.is_witnessed or item.lost_manifest_id) for item in reports):
-        raise RecoveryBlockedError(
-            f"{wait_reason}, since a reboot or a copy hides whether the running ones were restored "
-            "from a backup; start or replace them, lower cluster.server_count, or pass --resume",
-            ExitCode.CHECKPOINT_LOST,
-        )
+    # Unless the operator has given them up, late servers can still bring a newer checkpoint.
+    is_loss_accepted = request.is_resume_forced or len(servers) >= expected_count
+    return StoreCheck(record is not None and is_loss_accepted, warning)
 
 
 def _check_reverted_stores(
