@@ -4,7 +4,7 @@
 
 **Cause.** No checkpoint held such a variable, so a change was refused. Following methods and other files extended that refusal to scripts of earlier releases.
 
-**Fix.** Each number that the function names is saved and restored with the loop's variables, and the rates are then recomputed. If it cannot be restored, as in an edited script, the verdict names it.
+**Fix.** Each number that the function names is saved and restored with the loop's variables, and the rates are then recomputed. An assignment to it counts as a change of the rate, so the variables that decide it are restored too. If it cannot be restored, as in an edited script, the verdict names it.
 An integer or a flag is still refused at its first change, since it may guard a branch. So is any number of a scheduler whose rates depend on their earlier values.
 
 **Cost.** A restore steps the schedulers again for each variable that it changes.

@@ -109,6 +109,65 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for epoch in range(3):
         optimizer.param_groups[0]["lr"] = train_epoch()
 """
+CALLER_OBJECT = """
+import operator
+
+class Annealer:
+    count = 0
+
+    def get_rate(self):
+        self.count += 1
+        return 1 / self.count
+
+def train_epoch():
+    for batch in trainer.iterate_batches(range(3)):
+        operator.call(lambda _: None, trainer)
+        operator.call(train_batch, batch)
+
+annealer = Annealer()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(5):
+        train_epoch()
+        if not trainer.is_skipping:
+            optimizer.param_groups[0]["lr"] = annealer.get_rate()
+"""
+PAIRED_LISTS = """
+class Scorer(torch.nn.Module):
+    def score_epoch(self, outputs, labels):
+        assert len(outputs) == len(labels)
+
+scorer = Scorer()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        outputs, labels = [], []
+        for batch in trainer.iterate_batches(range(5)):
+            train_batch(batch)
+            outputs.append(torch.zeros(100_000))
+            labels.append(batch)
+        scorer.score_epoch(outputs, labels)
+"""
+LAMBDA_PLATEAU = """
+factor, bad_count = 1.0, 0
+scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: factor)
+with ltps.torch.Trainer(model, optimizer, scheduler) as trainer:
+    for epoch in range(6):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch)
+        if not trainer.is_skipping:
+            bad_count += 1
+            if bad_count > 3:
+                factor *= 0.5
+"""
+SET_OF_STEPS = """
+bad_steps = set()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(15)):
+        train_batch(batch)
+        if batch % 4 == 0:
+            bad_steps.add(batch)
+        if len(bad_steps) > 3:
+            break
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -208,6 +267,10 @@ SCRIPTS = {
     "returned_total": RETURNED_TOTAL,
     "returned_meter": RETURNED_METER,
     "large_argument": LARGE_ARGUMENT,
+    "caller_object": CALLER_OBJECT,
+    "paired_lists": PAIRED_LISTS,
+    "lambda_plateau": LAMBDA_PLATEAU,
+    "set_of_steps": SET_OF_STEPS,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

@@ -147,7 +147,7 @@ SETTING = "vars(criterion).update(delta=0.1)"
 @pytest.mark.parametrize(
     "parts",
     [
-        ("set()", "2 not in marker", "marker.add(2)", SETTING),
+        ("set()", "'late' not in marker", "marker.add('late')", SETTING),
         ("[]", "'late' not in marker", "marker.append('late')", SETTING),
         ("{}", "not marker.get(2)", "marker.update({2: True})", SETTING),
         ("('early', 0)", "marker != ('late', 1)", "marker = 'late', 1", SETTING),

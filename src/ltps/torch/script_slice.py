@@ -17,6 +17,8 @@ AccessPath = tuple[object, ...]
 _Use = tuple[AccessPath, AccessPath | int | None]
 """A path and, if only its remainder is used, the modulus."""
 
+ASSIGNED = "="
+"""Precedes the path of a sink that is a variable, to which an assignment changes a rate."""
 _TRAINING_METHODS = {
     *("backward", "minimize_loss", "clip_gradient_norm", "clip_grad_norm_", "requires_grad_"),
     *("iterate_batches", "stop_job"),
@@ -162,6 +164,7 @@ class _Slicer:
 
     def __init__(self, module: ast.Module, sinks: Set[AccessPath] = frozenset()) -> None:
         self._sinks = sinks
+        self._has_call_sinks = any(path[0] != ASSIGNED for path in sinks)
         self.later_uses: dict[ast.stmt, set[_Use]] = {}
         self.uses_at_loop_head: dict[ast.stmt, set[_Use]] = {}
         self.stores: dict[AccessPath, Store] = {}
@@ -223,7 +226,7 @@ class _Slicer:
         for path, store in () if called_names & _CLOCK_FUNCTIONS else stores.items():
             self._add_store(path, store)
         # The tests around these calls matter, but no later step depends on their arguments.
-        is_validation = bool(self._sinks) and "average_metrics" in called_names
+        is_validation = self._has_call_sinks and "average_metrics" in called_names
         self._statement_count += "step" in called_names or is_validation
         if len(self._is_result_used) < _MAX_CALL_DEPTH:
             for name in sorted(called_names & self._functions.keys()):
@@ -268,6 +271,7 @@ class _Slicer:
             for item in (call.func, *call.args, *call.keywords)
             if item is call.func or (_get_path(call.func) or [""])[-1] not in self._functions
         )
+        has_edit = has_edit or any((ASSIGNED, *path) in self._sinks for path in targets)
         return has_edit or has_sink or bool(_list_called_names(statement) & _TRAINING_METHODS)
 
 

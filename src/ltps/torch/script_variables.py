@@ -33,6 +33,7 @@ from ltps.torch.script_objects import (
 )
 from ltps.torch.script_sinks import Sinks, find_sinks
 from ltps.torch.script_slice import (
+    ASSIGNED,
     AccessPath,
     CarriedVariable,
     Store,
@@ -322,10 +323,13 @@ class VariableMonitor:
         """Set `_slots`, and return a description of each variable that the loops assign."""
         values: dict[str, str] = {}
         has_objects, self._slots = False, {}
+        objects: dict[AccessPath, ObjectState] = {}
+        rate_variables = self._schedule.list_variables()
+        rates = frozenset((ASSIGNED, *key.split()[0].split(".")) for key in rate_variables)
         for frame, line in self.generate_frames():
             sinks = self._sinks.get(frame.f_code, Sinks())
             location = frame.f_code.co_filename, line
-            for variable in find_carried_variables(*location, frozenset()):
+            for variable in find_carried_variables(*location, rates):
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
                 if isinstance(modulus, tuple):
@@ -335,28 +339,35 @@ class VariableMonitor:
                 self._add_value(values, name, value, variable)
                 self._add_variable_slot(frame, variable.path)
             inputs = frozenset[AccessPath]()
-            if not has_objects and (inputs := find_step_inputs(*location, sinks.of_steps)):
-                paths = find_step_inputs(*location, frozenset())
+            if not has_objects:
+                inputs = find_step_inputs(*location, sinks.of_steps)
+                paths = find_step_inputs(*location, rates)
                 others = {path for path in inputs if str(path[0]) not in sinks.schedulers}
-                self._find_objects(frame, paths | others)
-                has_objects = True
+                objects |= self._find_objects(frame, paths | others)
+                has_objects = bool(paths)
                 for path in paths:
                     self._add_variable_slot(frame, path)
             for path in find_loop_results(*location):
                 self._add_variable_slot(frame, path, _RESULT_GROUP)
             # A sink's argument may be only logged, so it must not prevent any other restore.
             arguments = find_carried_variables(*location, sinks.of_steps | sinks.of_results)
-            for path in inputs | {variable.path for variable in arguments}:
-                self._add_variable_slot(frame, path, f"argument {path[0]}", is_argument=True)
+            step_arguments = find_carried_variables(*location, sinks.of_steps)
+            step_paths = inputs | {variable.path for variable in step_arguments}
+            for path in step_paths | {variable.path for variable in arguments}:
+                # The totals and lists of an epoch describe the same batches, so they are one group.
+                is_list = isinstance(self._resolve_path(frame, path), list | dict | deque)
+                name = "of an epoch" if is_list or path not in step_paths else str(path[0])
+                self._add_variable_slot(frame, path, f"argument {name}", is_argument=True)
             self._counter_names.update(
                 ".".join(map(str, variable.path))
-                for variable in find_carried_variables(*location, sinks.of_steps)
+                for variable in step_arguments
                 if variable.store is Store.CUMULATIVE
             )
             for path in self._loop_targets.get(frame.f_code, ()):
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
                     self._add_value(values, f"loop variable {path[-1]}", value, variable)
+        self._objects = objects or self._objects
         for item in self._list_objects():
             for name, (owner, keys) in item.attributes.items():
                 value = functools.reduce(get_member, keys, owner)
@@ -365,7 +376,7 @@ class VariableMonitor:
                 self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
             for name, owner, keys in item.inputs:
                 self._add_slot(name, Slot(owner, lambda _: None, name), keys)
-        for name, (value, assign) in self._schedule.list_variables().items():
+        for name, (value, assign) in rate_variables.items():
             self._slots[name] = Slot(value, assign)
             self._variables[name] = CarriedVariable((name,), Store.CUMULATIVE)
         return values
@@ -435,13 +446,16 @@ class VariableMonitor:
     def _list_objects(self) -> list[ObjectState]:
         return [*self._objects.values(), *self._schedulers]
 
-    def _find_objects(self, frame: FrameType, paths: frozenset[AccessPath]) -> None:
-        previous, self._objects = self._objects, {}
+    def _find_objects(
+        self, frame: FrameType, paths: frozenset[AccessPath]
+    ) -> dict[AccessPath, ObjectState]:
+        objects = {}
         for path in paths:
             name, root = str(path[0]), get_variable(frame, path[0])
-            if (item := previous.get(path)) is None or item.root is not root:
+            if (item := self._objects.get(path)) is None or item.root is not root:
                 item = ObjectState(name, root, path[1:], self._model, frame.f_globals)
-            self._objects[path] = item
+            objects[path] = item
+        return objects
 
     def _add_value(
         self, values: dict[str, str], name: str, value: object, variable: CarriedVariable

@@ -353,8 +353,6 @@ def _describe_data(data: bytes) -> str:
 
 def _is_guard(value: Any, is_counter: bool) -> bool:
     """Return whether it is a flag, a key, or a collection of those, rather than a quantity."""
-    if isinstance(value, set):
-        return True
     if not isinstance(value, _CONTAINER_TYPES):
         return isinstance(value, _GUARD_TYPES) and not is_counter
     if isinstance(value, dict):
