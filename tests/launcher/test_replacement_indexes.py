@@ -111,3 +111,13 @@ def check_two_replacements(jobs, get_directory_name):
         for name in names:
             shutil.rmtree(jobs.directory / get_directory_name(name, step_count - 2))
         assert run_hosts(names, step_count) == expected
+
+
+def test_new_host_of_a_resume_gets_an_unused_index_while_another_host_is_absent(jobs):
+    job_file = jobs.write_job(SCRIPT, {"cluster.worker_count": 1, "data.scope": "worker"})
+    roles = {"run_coordinator": True, "server_count": 2, "worker_count": 1}
+    start_host(jobs, job_file, "output", overrides={"job.step_count": 2}, **roles).wait_for_exit()
+    overrides = {"job.step_count": 4, "cluster.worker_count": 3}
+    start_host(jobs, job_file, "output", overrides=overrides, **roles)
+    start_host(jobs, job_file, "new", overrides=overrides, worker_count=1)
+    assert wait_for_index(jobs, "new") == "1"

@@ -33,6 +33,8 @@ class Cluster:
         is_tentative = record and record.run.is_tentative and not leadership.metadata.manifest
         if is_tentative or (record and not (has_own_metadata or is_own_record(request, record))):
             leadership.metadata = JobMetadata()
+        self._has_metadata = leadership.metadata.record is not None
+        """Whether the metadata of an earlier generation has survived, and with it the indexes."""
         self.membership = Membership(context, clock, leadership.metadata.indexes)
         retention_count = context.config.checkpoint.retention_count
         server_count = context.config.cluster.get_server_count()
@@ -60,8 +62,8 @@ class Cluster:
         self.servers = self.membership.get_members("server")
         self.catalog.merge_reports(self.servers)
         self._store_roles.update_roles(self.servers)
-        if not (self.membership.is_new_run and self.membership.has_job_started):
-            self.membership.is_new_run = self._is_new_run()
+        if not (self.membership.has_all_index_records and self.membership.has_job_started):
+            self.membership.has_all_index_records = self._has_metadata or self._is_new_run()
         connected_servers = list(filter(self.membership.detector.is_connected, self.servers))
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update_paths(self.servers, self.catalog.generation)

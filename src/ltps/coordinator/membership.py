@@ -43,8 +43,8 @@ class Membership:
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
         """Whether any process of this launch has taken part in a generation."""
-        self.is_new_run = False
-        """Whether the stores have shown that no earlier launch bound a partition to a host."""
+        self.has_all_index_records = False
+        """Whether an index without a record is known to have belonged to no host."""
         self.server_change_time = clock.now
         self.data_scope = context.config.data.scope
         self.argument_digests: list[str] = []
@@ -329,7 +329,7 @@ class Membership:
             registration.slot,
             registration.site,
             can_reassign=lambda record: is_vacant(record) and can_take_partition(record.site),
-            can_take_unused=lambda site: self.is_new_run or can_take_partition(site),
+            can_take_unused=lambda site: self.has_all_index_records or can_take_partition(site),
         )
 
     def _find_predecessor(self, registration: messages.Register) -> IndexRecord | None:
