@@ -16,7 +16,7 @@ Restoring every number that changes in each step would restore an index without 
 The `range` iterator is on the frame's stack, where it cannot be advanced. Refusing that loop would also stop one whose count is only an upper bound.
 
 **Failed attempt.** These arguments first joined the loop's other variables, which are restored together or not at all. An independent model tester showed that a `best_step` or a long list of losses
-in `utils.save_checkpoint(optimizer, ...)` then kept a warm-up counter from being restored. Each scalar argument of a step is now restored by itself. Lists and a metric's totals form one group: restoring `labels` without the larger `outputs` crashed the rerun. A batch loop with only such calls also hid the objects of its caller's loop. A logging hook and a deque of flags blocked restores in the same way, and no longer do.
+in `utils.save_checkpoint(optimizer, ...)` then kept a warm-up counter from being restored. Each scalar argument of a step is now restored by itself. Lists and a metric's totals form one group: restoring `labels` without the larger `outputs` crashed the rerun. A list that a step assigns is left to the repeated iteration: an existing test showed that labels which a stop signal had truncated were restored. A batch loop with only such calls also hid the objects of its caller's loop. A logging hook and a deque of flags blocked restores in the same way, and no longer do.
 
 **Limit.** A value that changes in under half of the steps is neither restored nor compared if it reaches a step only as such an argument, since it cannot be told from a logged best score (`tests/known_issues/test_inexact_resumes.py`).
 

@@ -247,7 +247,11 @@ class VariableValues:
     def _is_left_alone(self, name: str, slot: Slot) -> bool:
         history = self._histories[name]
         step_count = self.step_count - history.first_step
-        return slot.may_be_guard and 2 * history.change_count < step_count
+        is_rare = 2 * history.change_count < step_count
+        # A list or a text that a step assigns is no total, and a stop signal may have truncated it.
+        is_assigned = history.is_assigned_in_loop and not history.is_changed_in_place
+        is_input = is_assigned and isinstance(slot.value, (*_CONTAINER_TYPES, str, bytes))
+        return slot.may_be_guard and (is_rare or (is_input and history.data is not None))
 
     def _update_history(self, name: str, value: Any, loop_count: int) -> _History:
         key, history = self._compute_key(value), self._histories.get(name)
