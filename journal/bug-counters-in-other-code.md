@@ -23,3 +23,6 @@ in `utils.save_checkpoint(optimizer, ...)` then kept a warm-up counter from bein
 **Cost.** A counter that is only logged by a function which also gets the Trainer makes a job sequential. The verdict also names the index of a `for` loop around `next(batches)` whose count is only an upper bound. The variables of each frame are listed once per loop.
 
 **Open.** `group.update(lr=rates[step])` still hides `step`: `group` has no value when the loop starts, and recognizing the keyword would be one more pattern (`tests/known_issues/test_inexact_resumes.py`).
+
+**Regression that stays**, found by the same tester. A counter that is only logged, or that only gates a validation, is now restored too. An initialization under `if step == 0` then does not run, and the counter can exceed
+a list that was too long to save, so such a script raises at every resume (`tests/known_issues/test_refused_restores.py`). The earlier bugs gave wrong models with the verdict `good`.

@@ -8,6 +8,6 @@
 
 **Fix.** A script's only loop gets one too: a function's last batch, or an iterable's first. Its changes to `state` and buffers are undone.
 
-**Cost.** One batch is loaded and computed. A script that ignores `is_skipping` repeats that iteration's other effects.
+**Cost.** One batch is loaded and computed. A script that ignores `is_skipping` repeats that iteration's other effects: a tester's script overwrote its own file of the best weights with the final ones.
 
 **Test.** tests/training/test_rerun_variables.py.

@@ -76,3 +76,22 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_keeps_a_rarely_changed_argument(tmp_path):
     expected = train_script(tmp_path, RARE_ARGUMENT, {})
     assert train_script(tmp_path, RARE_ARGUMENT, {5: "step_count"}) == expected
+
+
+INTEGER_MILESTONES = """
+criterion, passed_steps, weight = torch.nn.HuberLoss(), set(), 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and 2 not in passed_steps:
+            passed_steps.add(2)
+            weight = 0.5
+            vars(criterion).update(delta=0.1)
+        (loss := weight * criterion(model(torch.zeros(1)), torch.ones(1))).backward()
+        train_batch(loss.item())
+"""
+
+
+@mark_known_issue("a set of integers is restored without the effect of its branch")
+def test_resume_runs_a_branch_that_a_set_of_integers_guards(tmp_path):
+    expected = train_script(tmp_path, INTEGER_MILESTONES, {})
+    assert train_script(tmp_path, INTEGER_MILESTONES, {5: "step_count"}) == expected

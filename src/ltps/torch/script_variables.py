@@ -324,6 +324,7 @@ class VariableMonitor:
         values: dict[str, str] = {}
         has_objects, self._slots = False, {}
         objects: dict[AccessPath, ObjectState] = {}
+        argument_slots = []
         rate_variables = self._schedule.list_variables()
         rates = frozenset((ASSIGNED, *key.split()[0].split(".")) for key in rate_variables)
         for frame, line in self.generate_frames():
@@ -357,7 +358,7 @@ class VariableMonitor:
                 # The totals and lists of an epoch describe the same batches, so they are one group.
                 is_list = isinstance(self._resolve_path(frame, path), list | dict | deque)
                 name = "of an epoch" if is_list or path not in step_paths else str(path[0])
-                self._add_variable_slot(frame, path, f"argument {name}", is_argument=True)
+                argument_slots.append((frame, path, f"argument {name}"))
             self._counter_names.update(
                 ".".join(map(str, variable.path))
                 for variable in step_arguments
@@ -367,6 +368,8 @@ class VariableMonitor:
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
                     self._add_value(values, f"loop variable {path[-1]}", value, variable)
+        for frame, path, group in argument_slots:  # A caller's variable of that name precedes it.
+            self._add_variable_slot(frame, path, group, is_argument=True)
         self._objects = objects or self._objects
         for item in self._list_objects():
             for name, (owner, keys) in item.attributes.items():
