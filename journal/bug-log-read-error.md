@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_read_errors_of_logs_lose_no_event` in tests/recovery/test_log_disk_failures.py.
+
+**Open.** A read error of an evaluation's score on the coordinator's host still ends the job, as an independent model tester of this fix found. Taking it for a missing score could
+silently drop the best checkpoint, so no fix was tried. Its expected failure is in tests/known_issues/test_coordinator_hosts.py.

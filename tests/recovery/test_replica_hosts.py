@@ -94,10 +94,13 @@ def test_only_shard_leaves_a_hung_disk(jobs):
     path.touch()
     detection = job.wait_for_event("slow_server_detected", timeout_s=90)
     wait_for_next_checkpoint(job)
-    path.unlink()
-    stop_job(job)
     assert (detection["name"], detection["cause"]) == (owner, "disk")
     assert len(job.read_events("generation_started")) == 1
+    path.unlink()
+    wait_for_next_checkpoint(job)
+    hosts.kill_hosts(next(name for name in "bc" if name != hosts.get_server_host(owner)))
+    wait_for_next_checkpoint(job)  # It needs the vote of the disk that has returned.
+    stop_job(job)
     assert_states_match_reference(job, shard_count=1)
 
 

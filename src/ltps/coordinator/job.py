@@ -360,7 +360,8 @@ class JobController:
             return  # A part of step 0 would erase the run that `--restart` is to replace.
         inefficiency = generation.find_inefficiency()
         servers = self.cluster.servers
-        self._catalog.update_voters(servers, [item for item in servers if item.keeps_replicas])
+        voters = [item for item in servers if item.keeps_replicas or item.exclusion == "disk"]
+        self._catalog.update_voters(servers, voters)
         is_saved = checkpoints.advance_checkpoint(
             bool(inefficiency), bool(self._stop), self._requested_step
         )

@@ -74,6 +74,7 @@ class Process:
     outcome: Outcome | None = None
     """None unless the process exited deliberately."""
     outcome_time: float = math.inf
+    kill_time: float = math.inf
     return_code: int = 0
 
     @property
@@ -161,6 +162,10 @@ class Supervisor:
 
     def _stop_process(self, process: Process) -> None:
         process.was_stopped = True
+        self._kill_process(process)
+
+    def _kill_process(self, process: Process) -> None:
+        process.kill_time = min(process.kill_time, self._clock.now)
         self._fork_servers[process.spec.role].kill_process(process.spec.name)
 
     def wait_for_exits(self, timeout_s: float) -> list[Process]:
@@ -209,18 +214,18 @@ class Supervisor:
         for name, process in list(self.running.items()):
             if self._is_unkillable_worker(process):
                 exited.append(self.running.pop(name))
+                process.return_code = -signal.SIGKILL
                 self._record_completion(process)
             elif not process.kill_reason and (reason := self._diagnose_hang(process)):
                 process.kill_reason = f"killed because {reason}"
                 print_error(f"warning: {name} is {process.kill_reason}")
-                self._fork_servers[process.spec.role].kill_process(name)
+                self._kill_process(process)
         return exited
 
     def _is_unkillable_worker(self, process: Process) -> bool:
         """A thread that waits for a hung disk survives SIGKILL. The job's end does not wait."""
         is_last_worker = process.spec.role == "worker" and "worker" in self._cancelled_roles
-        timeout_count = END_TIMEOUT_COUNT + 1
-        return is_last_worker and self._clock.has_elapsed(process.outcome_time, timeout_count)
+        return is_last_worker and self._clock.has_elapsed(process.kill_time, END_TIMEOUT_COUNT)
 
     def _record_completion(self, process: Process) -> None:
         has_called_exit = process.outcome is None and process.return_code == 0  # `os._exit(0)`.
