@@ -4,10 +4,11 @@
 
 **Symptom.** The code after a `load_batch` loop failed once. The rerun raised NameError at `print(batch)`, although the launcher had said that the same command runs that code again.
 
-**Cause.** The job is fully trained, so the rerun's loop had no iteration and never assigned its variable. Only a script's own epoch loop got a skipped batch.
+**Cause.** The job is at `job.step_count`, so the rerun's loop has no iteration and never assigns its variable.
 
-**Fix.** A script's only loop gets one too: a function's last batch, or an iterable's first. Its changes to `state` and buffers are undone.
+**Failed attempt.** The loop got one skipped batch. A script that ignores `is_skipping` then repeated that iteration's other effects: an independent model tester's script
+overwrote its own file of the best weights with the final ones. That is worse than the exception, so it was undone.
 
-**Cost.** One batch is loaded and computed. A script that ignores `is_skipping` repeats that iteration's other effects: a tester's script overwrote its own file of the best weights with the final ones.
+**Open.** A script can assign the variable before its loop.
 
-**Test.** tests/training/test_rerun_variables.py.
+**Test.** `test_rerun_of_the_final_code_has_the_loop_variable` in tests/known_issues/test_repeated_failures.py, an expected failure.

@@ -96,7 +96,6 @@ class TrainingLoop:
     ) -> Generator[Any, None, None]:
         steps = self._steps
         state, batches = self._state, self._open_source(source, epoch_count)
-        is_first_loop = state.counters is None
         if state.counters:
             state.counters.is_replaced = True
         state.counters = counters
@@ -117,18 +116,6 @@ class TrainingLoop:
                 self._close_loop(batches)
         if steps.is_finished and not (state.generation or steps.is_last_loop):
             yield from self._skip_finished_loop(source)
-        elif steps.is_finished and steps.is_last_loop and is_first_loop and not counters.count:
-            yield from self._skip_last_step(batches, source)
-
-    def _skip_last_step(self, batches: BatchSource, source: Any) -> Iterator[Any]:
-        """Define the variables of an iteration, which the script's final code may read."""
-        steps, last_step = self._steps, self._state.trained_version - 1
-        if steps.is_entered and last_step >= 0:
-            step_index, steps.step_index = steps.step_index, last_step
-            if isinstance(batches, FunctionSource):
-                source = batches.reload_batch(last_step)
-            yield from self._skip_finished_loop(source)
-            steps.step_index = step_index
 
     def _restore_last_step(self) -> None:
         """A stop may have interrupted that step's iteration, which is then repeated as usual."""
