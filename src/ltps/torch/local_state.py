@@ -35,6 +35,14 @@ def _omit_keys(state_dict: dict[str, Any], prefixes: tuple[str, ...]) -> dict[st
     return {key: value for key, value in state_dict.items() if not key.startswith(prefixes)}
 
 
+def _are_equal(first: Tensor, second: Tensor) -> bool:
+    """Unlike in `Tensor.equal`, NaN equals NaN."""
+    first, second = first.cpu(), second.cpu()
+    return first.shape == second.shape and bool(
+        ((first == second) | (first.isnan() & second.isnan())).all()
+    )
+
+
 class LocalState:
     def __init__(
         self, model: nn.Module, spec: ModelSpec, user_state: UserState | None, schedule: Schedule
@@ -210,6 +218,22 @@ class LocalState:
         return buffers.keys() != earlier.keys() or any(
             not value.equal(earlier[name]) for name, value in buffers.items()
         )
+
+    def has_other_buffers(self, state: WorkerState | None) -> bool:
+        """Compare with `state`, or else with the last snapshot. A substitution is no change."""
+        earlier = safetensors.torch.load(state.buffers) if state else self._snapshot_buffers
+        expected = {get_plain_name(name): value for name, value in earlier.items()}
+        own_values = {
+            id(buffer): own
+            for buffer, own, other in self._substitutions or ()
+            if _are_equal(buffer, other)
+        }
+        for name, buffer in self._get_buffers().items():
+            value = expected.get(get_plain_name(name))
+            candidates = buffer, own_values.get(id(buffer), buffer)
+            if value is None or not any(_are_equal(item, value) for item in candidates):
+                return True
+        return False
 
     def restore_non_finite_buffers(self) -> None:
         """Undo a discarded batch's effect on each buffer to which it added non-finite values."""

@@ -229,7 +229,7 @@ class LoopState:
 
     def restore_buffers(self, states: Mapping[int, WorkerState]) -> None:
         """As in DistributedDataParallel, a new job's buffers start from worker 0's."""
-        if state := self._select_state(states):
+        if state := self.select_state(states):
             self._local_state.restore_buffers(state)
 
     def restore_generation(self, start: StepStart) -> None:
@@ -261,7 +261,7 @@ class LoopState:
         self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
 
     def restore_states(self, states: Mapping[int, WorkerState], first_step: int) -> None:
-        is_own, state = self._worker_index in states, self._select_state(states)
+        is_own, state = self._worker_index in states, self.select_state(states)
         self._state_before_skipping, self.is_skipping, self.next_step = None, False, 0
         self._was_mid_iteration, self._repeated_random_states = False, None
         self.trained_version, self.idle_step_count, self.restored_means = 0, 0, []
@@ -497,7 +497,7 @@ class LoopState:
             return self.source.has_generator(generator)
         return generator in self._generators
 
-    def _select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
+    def select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
         return states.get(self._worker_index) or (states[min(states)] if states else None)
 
 

@@ -35,6 +35,7 @@ from ltps.torch.replica import ModelReplica
 from ltps.torch.schedule import Schedule
 from ltps.torch.script_optimizers import adopt_backward_optimizers
 from ltps.torch.training_loop import TrainingLoop
+from ltps.torch.validated_buffers import ValidatedBuffers
 from ltps.torch.validated_weights import ValidatedWeights
 from ltps.torch.validation import ValidationMonitor
 from ltps.torch.worker_steps import WorkerSteps, fail_job
@@ -161,6 +162,7 @@ class Trainer:
             self._averager.prepare_validation,
             self._averager.prepare_training_pass,
             ValidatedWeights(model, self._replica, best_metric) if best_metric else None,
+            ValidatedBuffers(self._client, self._steps, local_state) if best_metric else None,
             lambda: self._steps.is_entered,
         )
         self._data_scope: DataScope | None = None
@@ -394,6 +396,7 @@ class Trainer:
                 raise RuntimeError("the job has finished and its coordinator is lost") from None
             raise
         self._steps.restart_if_rolled_back()
+        self._validation.check_means(averages)
         return averages
 
     def stop_job(self, reason: str = "early stopping") -> None:

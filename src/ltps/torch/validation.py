@@ -21,6 +21,7 @@ from torch.utils.hooks import RemovableHandle
 from ltps.control.clock import get_hang_timeout
 from ltps.logs.script_events import ScriptPaused
 from ltps.torch.remote_table import lookup_lock
+from ltps.torch.validated_buffers import ValidatedBuffers
 from ltps.torch.validated_weights import ValidatedWeights
 from ltps.worker.child_processes import StopSignalMonitor, is_launcher_stopping
 from ltps.worker.client import WorkerClient
@@ -46,11 +47,13 @@ class ValidationMonitor:
         on_evaluation: Callable[[], None],
         on_training_pass: Callable[[], None],
         weights: ValidatedWeights | None,
+        buffers: ValidatedBuffers | None,
         is_entered: Callable[[], bool],
     ) -> None:
         """The callbacks precede `model.eval()` and each forward pass in the respective mode."""
         self._client = client
         self._weights = weights
+        self._buffers = buffers
         self._model = model
         self._module_ids = set(map(id, model.modules()))
         self._is_step_open = is_step_open
@@ -118,6 +121,8 @@ class ValidationMonitor:
     def reset_validation(self) -> None:
         if self._weights:
             self._weights.reset_validation()
+        if self._buffers:
+            self._buffers.reset_validation()
 
     def discard_truncated_validation(self, values: dict[str, float]) -> None:
         """Do not return if a stop signal may have ended a process that the validation has read.
@@ -141,6 +146,12 @@ class ValidationMonitor:
     def check_metrics(self, values: dict[str, float]) -> None:
         if self._weights:
             self._weights.check_metrics(values, eval_frame._stance.stance == "force_eager")
+        if self._buffers:
+            self._buffers.end_validation()
+
+    def check_means(self, means: dict[str, float]) -> None:
+        if self._buffers:
+            self._buffers.check_means(means)
 
     def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
@@ -158,6 +169,10 @@ class ValidationMonitor:
         if id(module) in self._module_ids:
             is_training = self._model.training and module.training
             self._run_callback(self._on_training_pass if is_training else self._on_evaluation)
+            if self._buffers and self._is_step_open() and torch.is_grad_enabled():
+                self._buffers.reset_validation()
+            elif self._buffers:
+                self._run_callback(self._buffers.record_pass)
 
     def _run_callback(self, callback: Callable[[], None]) -> None:
         if os.getpid() == self._process_id:
@@ -186,6 +201,8 @@ def _install_mode_wrapper() -> None:
             else:
                 if monitor._weights:
                     monitor._run_callback(monitor._weights.record_eval_call)
+                if monitor._buffers:
+                    monitor._buffers.record_eval_call()
                 monitor._run_callback(monitor._on_evaluation)
                 monitor.begin_eager_passes()
         return set_mode(module, mode)
