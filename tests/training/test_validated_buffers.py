@@ -58,8 +58,7 @@ def test_best_checkpoint_at_the_step_count_has_the_validated_buffers_or_a_warnin
             trainer.minimize_loss(model(0))
             assert index != int(os.environ.get("FAILING_INDEX", -1))
             model.update_count += 1
-            if trainer.step_index + 1 == trainer.config.job.step_count:
-                trainer.average_metrics({"score": model.update_count})
+            trainer.average_metrics({"score": model.update_count})
     """
     job_file = write_job(jobs, script, SINGLE_WORKER | BEST_SCORE)
     job = jobs.run_job(job_file, overrides={"job.step_count": 3})

@@ -5,6 +5,7 @@ import msgspec
 from ltps.analysis.series import StepSeries, create_timeline
 from ltps.logs.table_events import DynamicTableChanged, ModelNotice
 from ltps.logs.training_events import MetricsLogged
+from ltps.logs.unsaved_buffers import parse_unsaved_buffers_step
 
 MAX_METRIC_NAME_COUNT = 256
 MAX_EVALUATION_COUNT = 1000
@@ -29,7 +30,14 @@ class MetricSummary(msgspec.Struct):
     """The latest time and row count, by dynamic table and shard."""
 
     def add_notice(self, event: ModelNotice) -> None:
-        if event not in self.notices and len(self.notices) < MAX_NOTICE_COUNT:
+        """Of the notices of unsaved buffers, keep the highest step's, even beyond the limit."""
+        if (step := parse_unsaved_buffers_step(event.message)) is not None:
+            for index, notice in enumerate(self.notices):
+                if (earlier_step := parse_unsaved_buffers_step(notice.message)) is not None:
+                    self.notices[index] = event if step > earlier_step else notice
+                    return
+            self.notices.append(event)
+        elif event not in self.notices and len(self.notices) < MAX_NOTICE_COUNT:
             self.notices.append(event)
 
     def discard_notices(self, checkpoint_count: int) -> None:

@@ -30,6 +30,7 @@ from ltps.analysis.verification import VerificationExitCode, VerificationResult
 from ltps.checkpoint.score import Score, describe_missed_threshold
 from ltps.config.schema import CheckpointSection
 from ltps.exchange.assignment import ExitCode
+from ltps.logs.unsaved_buffers import parse_unsaved_buffers_step
 
 MAX_HEALTHY_DISCARDED_FRACTION = 0.01
 MAX_HARMLESS_DISCARDED_FRACTION = 0.0005
@@ -72,7 +73,8 @@ def build_verdict(
     cluster_problems = _describe_links(findings, faulty_links) + _list_delays(summary)
     problems = _list_training_problems(summary)
     if state != "failed":
-        problems += summary.list_script_problems()
+        script_problems = summary.list_script_problems()
+        problems += [item for item in script_problems if not _is_superseded(item, best)]
     step = summary.get_step()
     saved = "nothing is" if summary.saved_step is None else f"step {summary.saved_step} is"
     # A script's failure has a traceback as its reason; the last line names the exception.
@@ -154,6 +156,12 @@ def _list_actions(
     elif state == "failed" and summary.ended:
         actions[:0] = filter(None, [FAILURE_ACTIONS.get(summary.ended.exit_code)])
     return actions
+
+
+def _is_superseded(problem: str, best: Score | None) -> bool:
+    """Return whether `problem` concerns only a best checkpoint that a later one has replaced."""
+    step = parse_unsaved_buffers_step(problem)
+    return step is not None and best is not None and best.step > step
 
 
 def _list_delays(summary: JobSummary) -> list[str]:

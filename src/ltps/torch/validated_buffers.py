@@ -1,7 +1,7 @@
 """Reports a best metric whose validation began with other buffers than its checkpoint has."""
 
 from ltps.checkpoint.score import Score
-from ltps.logs.table_events import ModelNotice
+from ltps.logs.unsaved_buffers import create_unsaved_buffers_notice
 from ltps.torch.local_state import LocalState
 from ltps.torch.worker_steps import WorkerSteps
 from ltps.worker.client import WorkerClient
@@ -47,13 +47,7 @@ class ValidatedBuffers:
             return
         self._best = state.generation, score
         if self._has_unsaved_buffers:
-            message = (
-                f"checkpoint.best_metric {config.best_metric!r} was computed with buffers that "
-                "the best checkpoint lacks, because the script changed them just before the "
-                "validation. Change them before trainer.step(), or compute the metric in "
-                "job.evaluation_script"
-            )
-            self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
+            self._client.events.emit(create_unsaved_buffers_notice(score.step))
 
     def _differs_from_checkpoint(self) -> bool:
         steps, state = self._steps, self._steps.state
