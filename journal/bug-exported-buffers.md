@@ -35,4 +35,17 @@ that is updated after `trainer.step()` is exported one update too early.
 
 **Not built.** A state needs two sets of buffers, one for the export and one for the restore. That extends the checkpoint format.
 
-**Test.** tests/known_issues/test_validated_exports.py.
+A state that follows the validation, such as the next step's, would have the right buffers and position. If only some workers changed buffers, the others would repeat the mean alone after a restore.
+A checkpoint that serves only exports needs a message that tells the coordinator so, and a step that is saved already gets no second checkpoint. Neither was built.
+
+**Mitigation.** The export is still wrong, but it fails `ltps report --check`. At a validation's first forward pass, or else at its mean, a worker compares the values of its buffers with its last snapshot.
+If the job was restored at that step, it compares them with the restored state: the rerun of an interrupted iteration had scored a count of 3 for a checkpoint with 2.
+A mean that improves on the earlier ones then logs a notice that the verdict names as a problem. The result and the exit code are unchanged.
+A first version also warned when a later, right checkpoint had become the best, so the notice names its step and the verdict compares it with the best one's.
+
+**Cost.** One comparison of the buffers per validation. `update_bn` after the last loop gets the warning if a validation follows and is the best: the final export is right, but `out/best` is not.
+
+**Not detected.** A change between two forward passes in the same mode, with no step or mean between them, counts as the validation's own.
+A mean that is worse than an earlier one which selected no checkpoint logs no notice. A best checkpoint at `job.step_count` has the final buffers, also if they changed after its validation.
+
+**Tests.** tests/training/test_validated_buffers.py for the warning, and tests/known_issues/test_validated_exports.py for the export.
