@@ -11,7 +11,8 @@ excludes at most a quarter of them, and does not run after the last step.
 **Fix.** A store that neither replies nor writes for a third of `cluster.stall_timeout_s` loses its shards, whatever the other servers do,
 provided that a majority of the stores replies. After the last step, the job rolls back and computes those steps again on other servers.
 
-**Regression.** An excluded server lost its vote for good, so that the loss of one more of three hosts ended the job, as an independent model tester of the fix found. It now keeps its vote.
+**Regression.** An excluded server lost its vote for good, so that the loss of one more of three hosts ended the job, as an independent model tester of the fix found. Keeping the vote always failed a job
+with four hosts, a disk that stayed hung and one lost host, as another showed. Such a server now votes while its store replies.
 
 **Cost.** A single `fsync` that takes longer than that, 100 s by default, moves the shard, or at the end repeats one checkpoint interval.
 A stop signal during the hang still keeps only the previous checkpoint, and says so.

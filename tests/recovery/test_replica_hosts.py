@@ -104,6 +104,22 @@ def test_only_shard_leaves_a_hung_disk(jobs):
     assert_states_match_reference(job, shard_count=1)
 
 
+def test_disk_that_stays_hung_has_no_vote(jobs):
+    hosts = StorageHosts(jobs, dict.fromkeys("abcd", 1), {"cluster.stall_timeout_s": 60})
+    job = hosts.start_training()
+    (path := hosts.get_fault_path("d", "hang")).touch()
+    hang_time = time.time()
+    job.wait_for_event("slow_server_detected", timeout_s=90)
+    wait_for_next_event(job, "checkpoint_saved", hang_time + 30, timeout_s=90)
+    wait_for_next_checkpoint(job)
+    hosts.kill_hosts("c")
+    restored = wait_for_next_event(job, "generation_started", hang_time, timeout_s=90)
+    wait_for_next_event(job, "checkpoint_saved", restored["time"], timeout_s=90)
+    path.unlink()
+    stop_job(job)
+    assert_states_match_reference(job)
+
+
 def test_last_steps_are_computed_again_without_a_hung_disk(jobs):
     settings = {"job.step_count": 5, "checkpoint.interval_s": 3600, "cluster.stall_timeout_s": 60}
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)

@@ -7,6 +7,21 @@ from ltps.logs.control_events import SlowServerDetected
 
 _STALL_TIMEOUT_FRACTION = 1 / 3
 """It leaves the time to detect the hang and to roll back before a stall ends the job."""
+_SILENCE_TIMEOUT_COUNT = 5
+"""A working store is asked, and replies, sooner."""
+
+
+def select_voters(cluster: Cluster) -> list[Member]:
+    """A disk that was excluded as slow or hung votes whenever it replies."""
+    return [
+        member
+        for member in cluster.servers
+        if member.keeps_replicas
+        or (
+            member.exclusion == "disk"
+            and not cluster.clock.has_elapsed(member.store_activity_time, _SILENCE_TIMEOUT_COUNT)
+        )
+    ]
 
 
 def _exclude_hung_servers(cluster: Cluster) -> list[Member]:

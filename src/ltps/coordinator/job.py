@@ -22,7 +22,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.drains import DrainTracker
 from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
 from ltps.coordinator.generation import RunningGeneration
-from ltps.coordinator.hung_disks import handle_hung_disks
+from ltps.coordinator.hung_disks import handle_hung_disks, select_voters
 from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
@@ -359,9 +359,7 @@ class JobController:
         if self._catalog.run.is_tentative and (self._stop or generation.get_final_step() == 0):
             return  # A part of step 0 would erase the run that `--restart` is to replace.
         inefficiency = generation.find_inefficiency()
-        servers = self.cluster.servers
-        voters = [item for item in servers if item.keeps_replicas or item.exclusion == "disk"]
-        self._catalog.update_voters(servers, voters)
+        self._catalog.update_voters(self.cluster.servers, select_voters(self.cluster))
         is_saved = checkpoints.advance_checkpoint(
             bool(inefficiency), bool(self._stop), self._requested_step
         )
