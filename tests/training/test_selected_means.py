@@ -291,7 +291,9 @@ def test_rerun_exports_the_buffers_of_the_repeated_last_iteration(jobs):
     """
     job_file = write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 3})
     run_until_interruption(jobs, job_file, STOP_SIGNAL)
-    assert jobs.run_job(job_file).load_model()["batch_count"] == 3
+    # The final state then reaches its server after the announcement of the checkpoint.
+    faults = [{"source": "worker", "destination": "server", "delay_ms": 300}]
+    assert jobs.run_job(job_file, faults=faults).load_model()["batch_count"] == 3
 
 
 @pytest.mark.parametrize(("score", "best_step"), [("9 - index", 1), ("index", 3)])

@@ -71,9 +71,12 @@ class WorkerStateTable:
         indexes = [min(states, default=request.index), request.index]
         return {index: states[index] for index in indexes if index in states}
 
-    def has_reached(self, index: int, step: int) -> bool:
+    def has_reached(self, index: int, step: int, is_final: bool) -> bool:
+        """A restored state is not the final one: its step's iteration may have been repeated."""
         states = self._states.get(index)
-        return index in self._finished or bool(states and states[-1].step >= step)
+        if index in self._finished or not states:
+            return index in self._finished
+        return states[-1].step >= step and not (is_final and states == [self._restored.get(index)])
 
     def has_exact_state(self, index: int, step: int) -> bool:
         """Return whether the worker's state at `step` is known. A final one never changes."""
@@ -174,7 +177,9 @@ class PartCreator:
         step = checkpoint_id.step
         # At step 0, the initial state of one worker stands for all.
         table, indexes = self.worker_states, [worker.index for worker in workers if step]
-        if not all(table.has_reached(index, step) for index in indexes):
+        if not all(
+            table.has_reached(index, step, self._announcement.is_final) for index in indexes
+        ):
             return
         self._is_awaiting_states, states = False, table.select_states(step)
         is_exact = all(table.has_exact_state(index, step) for index in indexes)
