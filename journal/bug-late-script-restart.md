@@ -18,6 +18,7 @@ They count as waiting now, and their partitions' absence timers stop; without th
 
 **Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. A successor connects to the old relay while another script still runs.
 That relay must exit with its last member, since the servers then fence it, and a worker registers with the id of its relay. Moving to another relay needs a new control message, so no fix was written. tests/known_issues/test_repeated_failures.py.
+It once failed `test_script_that_cannot_run_twice_gets_a_new_process` under load, which now counts the processes of workers without a relay.
 
 A model tester showed that the fix of the hang is incomplete if `data.max_partition_absence_s` is at least `cluster.stall_timeout_s`, as by default. The hang timer starts only when a successor is ready,
 and ends 2 T before the stall timeout; a script with 7 s of start-up then made the job exit with 5.
