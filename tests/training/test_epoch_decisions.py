@@ -168,6 +168,43 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         if len(bad_steps) > 3:
             break
 """
+REASSIGNED_TOTALS = """
+import operator
+
+class Scorer(torch.nn.Module):
+    def check_totals(self, totals):
+        assert totals == {"loss": 10}
+
+scorer, recent = Scorer(), []
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        totals = {"loss": 0.0}
+        for batch in trainer.iterate_batches(range(5)):
+            operator.call(lambda _, values: train_batch(values), trainer, recent)
+            recent = recent[-2:] + [batch / 2]
+            totals = {key: totals[key] + batch for key in totals}
+        if not trainer.is_skipping:
+            scorer.check_totals(totals)
+"""
+CONTAINER_SUBCLASSES = """
+from collections import defaultdict, namedtuple
+
+def train_epoch():
+    global pair
+    totals = defaultdict(float)
+    for batch in trainer.iterate_batches(range(5)):
+        pair = Pair(pair.count + 1, pair.weight * 0.9)
+        (pair.weight * model.bias).backward()
+        train_batch(pair)
+        totals[batch] += pair.weight
+    return sum(totals.values())
+
+Pair = namedtuple("Pair", "count weight")
+pair = Pair(0, 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        optimizer.param_groups[0]["lr"] = train_epoch()
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -271,6 +308,8 @@ SCRIPTS = {
     "paired_lists": PAIRED_LISTS,
     "lambda_plateau": LAMBDA_PLATEAU,
     "set_of_steps": SET_OF_STEPS,
+    "reassigned_totals": REASSIGNED_TOTALS,
+    "container_subclasses": CONTAINER_SUBCLASSES,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,
@@ -383,5 +422,24 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             train_batch(batch, torch.rand(()).item())
         if not trainer.is_skipping:
             list(second if epoch % 2 else first)
+"""
+    assert train_script(tmp_path, script, {4: "preemption"}) == train_script(tmp_path, script, {})
+
+
+@pytest.mark.parametrize(
+    "statement", ["list(loaders[epoch % 2])", "read_loader(loaders[0]) if epoch else [*loaders[0]]"]
+)
+def test_persistent_loaders_in_a_dict_keep_their_seeds(tmp_path, statement):
+    script = f"""
+def read_loader(data):
+    return list(data)
+
+loaders = {{key: DataLoader(range(2), num_workers=1, persistent_workers=True) for key in (0, 1)}}
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch, torch.rand(()).item())
+        if not trainer.is_skipping:
+            {statement}
 """
     assert train_script(tmp_path, script, {4: "preemption"}) == train_script(tmp_path, script, {})

@@ -13,9 +13,12 @@ from torch.utils.data import DataLoader
 
 from ltps.torch.random_state import States, get_generator_state, set_generator_state
 from ltps.torch.script_frames import generate_frames
+from ltps.torch.script_objects import get_record_attributes
 from ltps.torch.script_optimizers import find_other_instances
 
 SEED_PREFIX = "base seed "
+_MAX_MEMBER_COUNT = 256
+"""Of each container or record, this many members are searched for a loader."""
 
 
 class PersistentLoaders:
@@ -36,7 +39,7 @@ class PersistentLoaders:
         if not (loader.persistent_workers and loader.num_workers) or loader._iterator is not None:
             return create(loader)
         kind = f"{SEED_PREFIX}{_find_name(loader)} {type(loader.dataset).__name__}"
-        names = (f"{kind} {index}" for index in itertools.count())
+        names = (f"{kind} {loader.batch_size} {index}" for index in itertools.count())
         name = next(item for item in names if item not in self._loaders)
         generator, saved = loader.generator, self._saved_states.pop(name, None)
         if saved and loader in self._restored_loaders:
@@ -71,4 +74,9 @@ def _find_name(loader: object) -> str:
         for name, value in list(frame.f_locals.items()):
             if value is loader:
                 return str(name)
+            members = value if type(value) in (dict, list, tuple) else get_record_attributes(value)
+            items = members.values() if isinstance(members, dict) else members
+            for index, item in enumerate(list(itertools.islice(items, _MAX_MEMBER_COUNT))):
+                if item is loader:
+                    return f"{name}[{index}]"
     return ""

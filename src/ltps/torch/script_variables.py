@@ -354,11 +354,12 @@ class VariableMonitor:
             arguments = find_carried_variables(*location, sinks.of_steps | sinks.of_results)
             step_arguments = find_carried_variables(*location, sinks.of_steps)
             step_paths = inputs | {variable.path for variable in step_arguments}
+            totals = {item.path for item in arguments if item.store is Store.CUMULATIVE}
             for path in step_paths | {variable.path for variable in arguments}:
                 # The totals and lists of an epoch describe the same batches, so they are one group.
                 is_list = isinstance(self._resolve_path(frame, path), list | dict | deque)
                 name = "of an epoch" if is_list or path not in step_paths else str(path[0])
-                argument_slots.append((frame, path, f"argument {name}"))
+                argument_slots.append((frame, path, f"argument {name}", path in totals))
             self._counter_names.update(
                 ".".join(map(str, variable.path))
                 for variable in step_arguments
@@ -368,8 +369,9 @@ class VariableMonitor:
                 if type(value := self._resolve_path(frame, path)) is int:
                     variable = CarriedVariable(path, Store.CUMULATIVE)
                     self._add_value(values, f"loop variable {path[-1]}", value, variable)
-        for frame, path, group in argument_slots:  # A caller's variable of that name precedes it.
-            self._add_variable_slot(frame, path, group, is_argument=True)
+        # A caller's variable of the same name precedes an argument.
+        for frame, path, group, is_total in argument_slots:
+            self._add_variable_slot(frame, path, group, is_argument=True, is_cumulative=is_total)
         self._objects = objects or self._objects
         for item in self._list_objects():
             for name, (owner, keys) in item.attributes.items():
@@ -393,10 +395,16 @@ class VariableMonitor:
         return descriptions
 
     def _add_variable_slot(
-        self, frame: FrameType, path: AccessPath, group: str = "", is_argument: bool = False
+        self,
+        frame: FrameType,
+        path: AccessPath,
+        group: str = "",
+        is_argument: bool = False,
+        is_cumulative: bool = False,
     ) -> None:
         assign = functools.partial(set_variable, frame, path[0])
-        slot = Slot(get_variable(frame, path[0]), assign, group, bool(group), is_argument)
+        value = get_variable(frame, path[0])
+        slot = Slot(value, assign, group, bool(group), is_argument, is_cumulative)
         self._add_slot(str(path[0]), slot, path[1:])
 
     def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:

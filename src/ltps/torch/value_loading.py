@@ -1,7 +1,7 @@
 """Loads saved values into the objects that a script has, so that their aliases stay valid."""
 
 import contextlib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from typing import Any
 
@@ -50,7 +50,7 @@ class ValueLoader:
             is_copied = is_assigned if isinstance(saved, tuple) else not is_writable
             pairs = zip(list(target), saved, strict=False)
             items = [self.load_value(*pair, is_copied, True) for pair in pairs]
-            saved = type(saved)([*items, *saved[len(items) :]])
+            saved = getattr(saved, "_make", type(saved))([*items, *saved[len(items) :]])
         if not (is_writable and isinstance(saved, dict | list | deque | set)):
             return saved
         target.clear()
@@ -58,7 +58,28 @@ class ValueLoader:
         return target
 
 
+def convert_to_builtin(value: Any) -> Any:
+    """Return a defaultdict as a dict, a namedtuple as a tuple, and any other `value` unchanged."""
+    if type(value) is defaultdict:
+        return dict(value)
+    return tuple(value) if _is_namedtuple(value) else value
+
+
+def convert_from_builtin(saved: Any, template: Any) -> Any:
+    """Invert `convert_to_builtin` for a value that had the type of `template`."""
+    if type(template) is defaultdict and type(saved) is dict:
+        return defaultdict(template.default_factory, saved)
+    if _is_namedtuple(template) and type(saved) is tuple and len(saved) == len(template):
+        return template._make(saved)
+    return saved
+
+
+def _is_namedtuple(value: Any) -> bool:
+    return isinstance(value, tuple) and hasattr(type(value), "_make")
+
+
 def is_equal_value(value: Any, saved: Any) -> bool:
+    value, saved = convert_to_builtin(value), convert_to_builtin(saved)
     if isinstance(saved, set):  # Its encoding depends on the order of insertion.
         return type(value) is set and value == saved
     with contextlib.suppress(TypeError, UnicodeEncodeError):

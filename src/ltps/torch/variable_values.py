@@ -17,7 +17,14 @@ from torch import Tensor, nn
 from ltps.torch.iteration_results import ClockReadings, is_plain_tensor
 from ltps.torch.script_objects import is_library
 from ltps.torch.serialization import decode_value, encode_value, get_tensor_bytes
-from ltps.torch.value_loading import ValueLoader, get_owner_id, is_equal_value, list_parts
+from ltps.torch.value_loading import (
+    ValueLoader,
+    convert_from_builtin,
+    convert_to_builtin,
+    get_owner_id,
+    is_equal_value,
+    list_parts,
+)
 
 _MAX_VALUE_BYTES = 1 << 16
 _MAX_WEIGHT_COPY_BYTES = 1 << 22
@@ -40,6 +47,8 @@ class Slot(NamedTuple):
     """Whether the script may only log it, so that another value is no reason for a warning."""
     may_be_guard: bool = False
     """Whether it is left alone if it changes in under half of the steps, as a branch's do."""
+    is_cumulative: bool = False
+    """Whether a statement computes its new value from the previous one."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -147,7 +156,7 @@ class VariableValues:
                 continue  # In the second case, an earlier release has written the checkpoint.
             if name not in saved.values and self._is_left_alone(name, slot):
                 continue
-            value = decode_value(data)
+            value = convert_from_builtin(decode_value(data), history.first_value)
             is_counter = name in counters and not isinstance(value, _CONTAINER_TYPES)
             may_guard_hook = _HOOK_GROUP in skipped_groups and not (slot.group or is_counter)
             is_guard = may_guard_hook or _is_guard(value, name in counters)
@@ -230,7 +239,7 @@ class VariableValues:
         """Return a description of each slot in `saved` or `other_names`, except of caches."""
         cache_groups = {group for group, _ in saved.unsaved.values() if group}
         descriptions = {}
-        for name, (value, _, group, is_result, _) in slots.items():
+        for name, (value, _, group, is_result, *_) in slots.items():
             history = self._histories[name]
             was_unset = history.first_value is None or history.first_value is ...
             is_lazy = group and (was_unset or history.first_key == ("dict",) or type(value) is int)
@@ -251,13 +260,16 @@ class VariableValues:
         # A list or a text that a step assigns is no total, and a stop signal may have truncated it.
         is_assigned = history.is_assigned_in_loop and not history.is_changed_in_place
         is_input = is_assigned and isinstance(slot.value, (*_CONTAINER_TYPES, str, bytes))
-        return slot.may_be_guard and (is_rare or (is_input and history.data is not None))
+        is_total = slot.is_cumulative and type(slot.value) is type(history.first_value)
+        is_input = is_input and not is_total and history.data is not None
+        return slot.may_be_guard and (is_rare or is_input)
 
     def _update_history(self, name: str, value: Any, loop_count: int) -> _History:
         key, history = self._compute_key(value), self._histories.get(name)
         if history is None:
             is_copy = loop_count == 1 and self._is_weight_copy(value)
-            data = _encode_plain(value) if is_copy or not isinstance(key, _Identity) else None
+            is_plain = is_copy or not isinstance(key, _Identity)
+            data = _encode_plain(value, value) if is_plain else None
             checksum = _describe_data(data) if is_copy and data else None
             data = data if data and len(data) <= _MAX_WEIGHT_COPY_BYTES else None
             first_value = value if data else ...
@@ -268,9 +280,9 @@ class VariableValues:
             history.change_count += 1
             is_opaque = isinstance(key, _Identity)
             history.has_changed_in_loop |= is_opaque and loop_count == history.loop_count
-            history.data = None if is_opaque else _encode_plain(value)
+            history.data = None if is_opaque else _encode_plain(value, history.first_value)
             if is_opaque and history.weight_checksum and history.first_data:
-                history.data = _encode_plain(value)
+                history.data = _encode_plain(value, history.first_value)
         history.is_assigned_in_loop |= value is not history.latest[0]
         history.record_object(value, key)
         history.key, history.loop_count = key, loop_count
@@ -345,7 +357,9 @@ def _freeze_value(value: Any, free_bytes: list[int]) -> object:
     return repr(value)
 
 
-def _encode_plain(value: Any) -> bytes | None:
+def _encode_plain(value: Any, first_value: Any) -> bytes | None:
+    if type(value) is type(first_value):  # A restore takes the subclass from `first_value`.
+        value = convert_to_builtin(value)
     with contextlib.suppress(TypeError, UnicodeEncodeError):
         return encode_value(value, "variable")
     return None
