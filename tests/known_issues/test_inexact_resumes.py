@@ -1,6 +1,8 @@
 """An unchanged, seeded script must train the same steps after a restore."""
 
-from tests.known_issues.support import mark_known_issue
+import pytest
+
+from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import train_script
 from tests.training.test_restored_script_state import OVERSIZED_RESULT
@@ -95,3 +97,47 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_runs_a_branch_that_a_set_of_integers_guards(tmp_path):
     expected = train_script(tmp_path, INTEGER_MILESTONES, {})
     assert train_script(tmp_path, INTEGER_MILESTONES, {5: "step_count"}) == expected
+
+
+TOTAL_BESIDE_LONG_LIST = """
+class Scorer(torch.nn.Module):
+    score = None
+
+    def set_score(self, total, predictions):
+        self.score = total
+
+scorer = Scorer()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        total, predictions = 0.0, []
+        for batch in trainer.iterate_batches(range(7)):
+            train_batch(scorer.score)
+            total += batch
+            predictions.extend([batch] * 400)
+        scorer.set_score(total, predictions)
+"""
+RANGE_AROUND_NEXT = """
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    batches = trainer.iterate_batches(range(12))
+    for step in range(9):
+        if (batch := next(batches, None)) is None:
+            break
+        train_batch(batch)
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        create_case("long_list", "the list blocks its group's restore", TOTAL_BESIDE_LONG_LIST),
+        create_case("range", "the range starts again, with a warning", RANGE_AROUND_NEXT),
+        create_case(
+            "unused_index",
+            "the index is named although it changes nothing",
+            RANGE_AROUND_NEXT.replace("range(9)", "range(99)"),
+        ),
+    ],
+)
+def test_resume_trains_the_same_steps_without_a_warning(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    assert train_script(tmp_path, script, {5: "preemption"}) == expected
