@@ -191,13 +191,14 @@ from collections import defaultdict, namedtuple
 
 def train_epoch():
     global pair
-    totals = defaultdict(float)
+    totals, counts = defaultdict(float), defaultdict(int)
     for batch in trainer.iterate_batches(range(5)):
         pair = Pair(pair.count + 1, pair.weight * 0.9)
         (pair.weight * model.bias).backward()
         train_batch(pair)
         totals[batch] += pair.weight
-    return sum(totals.values())
+        counts["batch"] += 1
+    return sum(totals.values()) / max(1, sum(counts.values()))
 
 Pair = namedtuple("Pair", "count weight")
 pair = Pair(0, 1.0)
