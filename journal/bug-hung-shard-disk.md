@@ -12,7 +12,8 @@ excludes at most a quarter of them, and does not run after the last step.
 provided that a majority of the stores replies. After the last step, the job rolls back and computes those steps again on other servers.
 
 **Regression.** An excluded server lost its vote for good, so that the loss of one more of three hosts ended the job, as an independent model tester of the fix found. Keeping the vote always failed a job
-with four hosts, a disk that stayed hung and one lost host, as another showed. Such a server now votes while its store replies.
+with four hosts, a disk that stayed hung and one lost host, as another showed. Dropping the vote of every silent disk failed one with three hosts whose disk returned after the loss, as a third showed.
+A silent disk now loses its vote only if three voters remain, and regains it when it replies.
 
 **Cost.** A single `fsync` that takes longer than that, 100 s by default, moves the shard, or at the end repeats one checkpoint interval.
 A stop signal during the hang still keeps only the previous checkpoint, and says so.

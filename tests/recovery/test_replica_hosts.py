@@ -96,9 +96,10 @@ def test_only_shard_leaves_a_hung_disk(jobs):
     wait_for_next_checkpoint(job)
     assert (detection["name"], detection["cause"]) == (owner, "disk")
     assert len(job.read_events("generation_started")) == 1
-    path.unlink()
     wait_for_next_checkpoint(job)
     hosts.kill_hosts(next(name for name in "bc" if name != hosts.get_server_host(owner)))
+    job.wait_for_event("node_lost")
+    path.unlink()
     wait_for_next_checkpoint(job)  # It needs the vote of the disk that has returned.
     stop_job(job)
     assert_states_match_reference(job, shard_count=1)

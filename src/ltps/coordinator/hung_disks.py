@@ -12,16 +12,15 @@ _SILENCE_TIMEOUT_COUNT = 5
 
 
 def select_voters(cluster: Cluster) -> list[Member]:
-    """A disk that was excluded as slow or hung votes whenever it replies."""
-    return [
+    """An excluded disk loses its vote while it is silent, if the others can then spare one."""
+    servers = [item for item in cluster.servers if item.keeps_replicas or item.exclusion == "disk"]
+    replying = [
         member
-        for member in cluster.servers
+        for member in servers
         if member.keeps_replicas
-        or (
-            member.exclusion == "disk"
-            and not cluster.clock.has_elapsed(member.store_activity_time, _SILENCE_TIMEOUT_COUNT)
-        )
+        or not cluster.clock.has_elapsed(member.store_activity_time, _SILENCE_TIMEOUT_COUNT)
     ]
+    return replying if len(replying) > 2 else servers
 
 
 def _exclude_hung_servers(cluster: Cluster) -> list[Member]:
