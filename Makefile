@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 # End-to-end tests start several processes each.
-TEST_PROCESS_COUNT ?= $(shell echo $$(( $$(nproc) * 5 / 8 + 1 )))
+TEST_PROCESS_COUNT ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 PIP_INSTALL = $(VENV)/bin/python -m pip install --constraint constraints.txt --editable
 
 .PHONY: demo test lint system-packages
