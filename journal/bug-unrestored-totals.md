@@ -6,8 +6,10 @@
 |---|---|---|
 | `totals = {key: totals[key] + ...}` and `recent = recent[-4:] + [loss]` started again (a regression) | Every container that a step assigns was left to the repeated iteration, since a stop signal may have truncated it | It is restored if a statement computes it from its previous value, and it had the same type when first seen. The first condition alone also holds for the truncated `labels = labels or read_labels()` |
 | A returned `defaultdict(float)` and a namedtuple started again | The encoding has neither type | They are saved as a dict and a tuple, and get their type from the variable's first value. The format is unchanged |
-| With that fix, the tester's case still failed, also with a plain dict | `return` read `totals.items()`, which the slice took for another member than `totals["loss"]` | In a loop's result, `items` and `values` read the whole container |
 | Persistent loaders in a dict swapped their seeds, and one that was also read as a function's argument lost its seed (a regression) | A seed was named after a variable that is the loader itself, and no longer after its batch size | The name has the batch size again, and may be that of a member of a dict, list, tuple or record |
+
+**Undone.** A returned `totals.items()` is not matched with `totals["loss"]`, so such totals start again. Reading `items` and `values` as the whole container fixed that, but a returned dict of
+long lists then blocked the restore of a total that had been exact, as an independent model tester of the fix showed.
 
 **Rejected.** Giving a loader of unknown name any saved seed of its kind: one that first starts after the restore would take another's.
 

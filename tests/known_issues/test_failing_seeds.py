@@ -10,6 +10,10 @@ SEEDS = {
         *("1103520", "1400842", "1302698 --relays", "1706837 --relays"),
         *("1707296 --relays", "1304937 --handovers", "1810071 --handovers --relays"),
     ],
+    "unexplained": [
+        *("50001197", "50002004 --relays", "50014139 --restarts --relays"),
+        *("50008016 --sequential --restarts --relays", "50016176 --sequential --restarts --relays"),
+    ],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
 
@@ -21,5 +25,6 @@ SEEDS = {
 )
 def test_seed_keeps_the_promises(arguments):
     seed, *options = arguments.split(" --")
-    violations, _ = run_seed(int(seed), **{f"has_{option}": True for option in options})
+    flags = {f"{'is' if option == 'sequential' else 'has'}_{option}": True for option in options}
+    violations, _ = run_seed(int(seed), **flags)
     assert violations == []

@@ -116,6 +116,19 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             predictions.extend([batch] * 400)
         scorer.set_score(total, predictions)
 """
+TOTALS_READ_THROUGH_VALUES = """
+def train_epoch(score):
+    totals = {"loss": 0.0}
+    for batch in trainer.iterate_batches(range(7)):
+        train_batch(score)
+        totals["loss"] += batch
+    return sum(totals.values())
+
+score = None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        score = train_epoch(score)
+"""
 RANGE_AROUND_NEXT = """
 with ltps.torch.Trainer(model, optimizer) as trainer:
     batches = trainer.iterate_batches(range(12))
@@ -130,6 +143,7 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     "script",
     [
         create_case("long_list", "the list blocks its group's restore", TOTAL_BESIDE_LONG_LIST),
+        create_case("values", "the method is not the loop's key", TOTALS_READ_THROUGH_VALUES),
         create_case("range", "the range starts again, with a warning", RANGE_AROUND_NEXT),
         create_case(
             "unused_index",

@@ -191,14 +191,13 @@ from collections import defaultdict, namedtuple
 
 def train_epoch():
     global pair
-    totals, counts = defaultdict(float), defaultdict(int)
+    totals = defaultdict(float)
     for batch in trainer.iterate_batches(range(5)):
         pair = Pair(pair.count + 1, pair.weight * 0.9)
         (pair.weight * model.bias).backward()
         train_batch(pair)
         totals[batch] += pair.weight
-        counts["batch"] += 1
-    return sum(totals.values()) / max(1, sum(counts.values()))
+    return sum(totals.values())
 
 Pair = namedtuple("Pair", "count weight")
 pair = Pair(0, 1.0)

@@ -101,8 +101,6 @@ def find_loop_results(file_name: str, line: int) -> frozenset[AccessPath]:
         if node.lineno > (loops[-1].end_lineno or 0)
         for use in _generate_uses(node)
     }
-    # `totals.items()` reads `totals["loss"]`.
-    uses |= {(path[:-1], None) for path, _ in uses if path[1:] and path[-1] in ("items", "values")}
     slicer = _Slicer(module)
     slicer.slice_block(loops[:1], uses)
     carried = slicer.uses_at_loop_head.get(loops[-1], set()) if uses else set()
