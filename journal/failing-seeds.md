@@ -8,7 +8,7 @@ and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 100027
 [causes that the stricter checker did not measure yet](bug-unbounded-excuses.md).
 
 Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
-(`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. The target of 10,000 on one commit is not met.
+(`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. Of 4,750 on eebfe2b, five fail; they are in the second table below, and fail on 3f7ae2d too.
 
 ## Open
 
@@ -27,6 +27,14 @@ All seven were traced a second time on abeddbf, and no timer was wrong. They wer
 
 An outage of one worker's link with momentum or Adam (`test_deadline_misses.py`) has no safe fix either. For the model, omitting that worker is the same as omitting a slow one,
 which [cost 7-26%](bug-omitted-workers.md), so the step waits and says so.
+
+Only the faults of these five were read; no fix was tried:
+
+| Seed | Miss | Faults at the time |
+|---|---|---|
+| `50001197` | 1.7 s at a shard | A site's outbound partition of that length, whose sending server was killed before it logged the failed path |
+| `50002004 --relays` | 1.4 s at a worker, of which 1.1 s are explained | A slow first step |
+| `50014139 --restarts --relays`, `50008016` and `50016176` with `--sequential --restarts --relays` | 0.9, 2.0 and 1.8 s at a worker | Workers restart while the coordinator is paused or killed |
 
 ## Fixed
 

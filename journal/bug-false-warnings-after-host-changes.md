@@ -1,0 +1,13 @@
+# Good nights got warnings after a change of hosts (open)
+
+**Found by** an independent model tester of all promises. In each case the model was exact, and the first two fail the gate.
+
+| Symptom | Cause |
+|---|---|
+| A standby's site was cut off at the last step. Every host reported that the last run had trained nothing | A standby took the lease after the confirmation and confirmed again, which the summary counts as a second launch |
+| At uniform 3% loss, the report named a link after workers had changed hosts | The share of a link's traffic that crosses the network is computed from each node's last host, for all steps |
+| A worker substituted for another at the step at which its own partition ended, and one batch too many counted as skipped | Not traced. It resembles [the skips past a partition's end](bug-skips-past-a-partitions-end.md) |
+
+**No fix was tried**, for lack of time.
+
+**Tests.** The first two have expected failures in tests/known_issues/test_false_warnings.py, on synthetic logs. The third has none of its own.
