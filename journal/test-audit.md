@@ -111,3 +111,14 @@ and those of the audits above, 8789884 and 2adf357. No line of `ltps verify`, th
 | The xfail of a hung script's late eviction was retimed three times and removed (a92b9e5) | It had never failed. test_hung_restart.py replaces it with the finder's script, and also checks the weights |
 | The xfail of a set that guards a branch moved to real processes (89ed38c, ed6c9d3) | As strict: it compares with PyTorch |
 | `ltps report --check` reads `ltps_failure` (dd1f34a) | Stricter |
+
+## Changes after 3f7ae2d
+
+Two independent model reviewers read them. No seed or numeric tolerance changed, and docs/guarantees.md is unchanged. Four tests cover less:
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_replacement_trains_while_another_lost_host_is_absent` | A host with a new name now waits with a message | The old assertion demanded a guess between two vacant indexes |
+| `test_script_that_cannot_run_twice_gets_a_new_process` | It runs without a relay | A [second restart behind a relay](bug-late-script-restart.md) is an open bug with its own test, and failed it once |
+| `test_resume_runs_a_one_time_branch_again` | Its set holds names instead of integers | The set of integers is an open bug, with an expected failure |
+| `test_stores_of_diverged_branches_are_refused` | It uses completed branches | An interrupted branch is now accepted |
