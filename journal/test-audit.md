@@ -122,3 +122,6 @@ Two independent model reviewers read them. No seed or numeric tolerance changed,
 | `test_script_that_cannot_run_twice_gets_a_new_process` | It runs without a relay | A [second restart behind a relay](bug-late-script-restart.md) is an open bug with its own test, and failed it once |
 | `test_resume_runs_a_one_time_branch_again` | Its set holds names instead of integers | The set of integers is an open bug, with an expected failure |
 | `test_stores_of_diverged_branches_are_refused` | It uses completed branches | An interrupted branch is now accepted |
+
+`test_no_loop_makes_a_system_call_on_a_file` failed once: a server needs 15 s to start under strace, and the test drained a host before the killed server had returned, which ltps rightly refused.
+It now waits for that server. No reviewer has read this added line.

@@ -103,6 +103,8 @@ def test_no_loop_makes_a_system_call_on_a_file(jobs, tmp_path, monkeypatch):
     job.signal_node("server:0")
     job.signal_node("worker:1")
     job.wait_for_event("checkpoint_saved", lambda event: event["generation"] > 1)
+    # A drain needs two other servers for the replicas.
+    wait_until(lambda: sum(e["name"] == "server:0" for e in job.read_events("node_joined")) > 1)
     leaving.process.terminate()
     leaving.wait_for_exit(ExitCode.TERMINATED)
     job.process.terminate()
