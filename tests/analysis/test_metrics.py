@@ -16,9 +16,9 @@ from rich.console import Console
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from ltps.analysis.monitor import JobMonitor
-from ltps.launcher.addresses import find_free_port
 from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, write_logs
 from tests.support.jobs import wait_until
+from tests.support.ports import find_free_tcp_port
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "prometheus"
 QUOTED_SITE = 'c"\\\n}é'
@@ -64,7 +64,7 @@ def test_prometheus_scrapes_the_job_and_raises_the_bias_alert(metrics_url, tmp_p
     config = (directory / "prometheus.yml").read_text().replace("15s", "1s")
     target = urllib.parse.urlsplit(metrics_url).netloc
     (directory / "prometheus.yml").write_text(config.replace("127.0.0.1:9464", target))
-    address = f"127.0.0.1:{find_free_port()}"
+    address = f"127.0.0.1:{find_free_tcp_port()}"
 
     def query_samples(expression: str) -> list[dict]:
         assert process.poll() is None, "Prometheus exited"

@@ -14,10 +14,10 @@ from ltps.coordinator.metadata import MetadataAccessError, MetadataError
 from ltps.coordinator.metadata_etcd import COMPACTION_WRITE_COUNT, EtcdMetadataStore
 from ltps.coordinator.metadata_etcd_client import EtcdClient, EtcdFiles
 from ltps.exchange.assignment import ExitCode
-from ltps.launcher.addresses import find_free_port
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_script
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import run_ltps
+from tests.support.ports import find_free_tcp_port
 
 PASSWORD = "hunter2:@/#word"
 TOKEN_TTL_S = 2
@@ -42,7 +42,7 @@ def secured_etcd(tmp_path_factory):
     authority.cert_pem.write_to_path(files.ca)
     certificate.cert_chain_pems[0].write_to_path(files.certificate)
     certificate.private_key_pem.write_to_path(files.key)
-    cluster, address = EtcdCluster(directory), f"127.0.0.1:{find_free_port()}"
+    cluster, address = EtcdCluster(directory), f"127.0.0.1:{find_free_tcp_port()}"
     [endpoint] = cluster.endpoints
     cluster.options = [
         f"--listen-client-urls={endpoint},https://{address}",

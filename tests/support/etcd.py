@@ -9,7 +9,8 @@ from typing import Self
 
 from ltps.coordinator.metadata import MetadataError
 from ltps.coordinator.metadata_etcd import EtcdMetadataStore
-from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.addresses import LOOPBACK_HOST
+from tests.support.ports import find_free_tcp_port
 
 
 class EtcdCluster:
@@ -17,7 +18,7 @@ class EtcdCluster:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self.options = options
-        urls = [f"http://{LOOPBACK_HOST}:{find_free_port()}" for _ in range(2 * member_count)]
+        urls = [f"http://{LOOPBACK_HOST}:{find_free_tcp_port()}" for _ in range(2 * member_count)]
         self.endpoints, self._peer_urls = urls[:member_count], urls[member_count:]
         self.processes: dict[int, subprocess.Popen] = {}
 

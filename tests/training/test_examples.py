@@ -9,8 +9,9 @@ from pathlib import Path
 import torch
 from safetensors.torch import load_file
 
-from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.addresses import LOOPBACK_HOST
 from tests.support.jobs import TIMEOUT_S
+from tests.support.ports import find_free_tcp_port
 from tests.training.settings import EXACT_MODE
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -28,7 +29,7 @@ def test_port_matches_distributed_data_parallel(jobs, tmp_path, monkeypatch):
     run_python(
         directory,
         *("-m", "torch.distributed.run", "--nproc-per-node=2", f"--master-addr={LOOPBACK_HOST}"),
-        *(f"--master-port={find_free_port()}", DDP_WRAPPER_PATH, "train_ddp.py"),
+        *(f"--master-port={find_free_tcp_port()}", DDP_WRAPPER_PATH, "train_ddp.py"),
     )
     torch.testing.assert_close(
         load_file(job.output_directory / "model.safetensors"),

@@ -12,12 +12,13 @@ import torch
 
 from benchmarks.peers.ranker import load_state
 from ltps.config.loading import find_job_file, load_config
-from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.addresses import LOOPBACK_HOST
 from ltps.workloads import train
 from ltps.workloads.data import CANDIDATE_COUNT, RouteDataset
 from ltps.workloads.evaluate import evaluate_state
 from ltps.workloads.model import TABLE_NAME, RouteRanker, compute_ndcg
 from ltps.workloads.options import PRESETS, parse_options
+from tests.support.ports import find_free_tcp_port
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
@@ -102,7 +103,7 @@ def test_synchronous_peers_reach_the_loss_of_exact_ltps(jobs, tmp_path):
             *("--host-index=0", "--dense-age=0", "--row-age=0"),
             *(f"--set={override}" for override in overrides),
             f"--hosts-file={hosts_path}",
-            f"--port={find_free_port(LOOPBACK_HOST)}",
+            f"--port={find_free_tcp_port()}",
             f"--output-directory={tmp_path / peer}",
         ]
         environment = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}

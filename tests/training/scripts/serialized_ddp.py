@@ -1,8 +1,11 @@
 """Runs the script in `sys.argv[1]` with one DistributedDataParallel all-reduce at a time.
 
 In PyTorch 2.13, overlapping Gloo all-reduces of sparse gradients occasionally corrupt the heap.
+Its teardown can also deadlock: the destructor of DistributedDataParallel's reducer holds the GIL
+and joins a Gloo thread, which needs the GIL to free the last all-reduce.
 """
 
+import os
 import runpy
 import sys
 from pathlib import Path
@@ -26,4 +29,6 @@ class SerializedDataParallel(torch.nn.parallel.DistributedDataParallel):
 
 torch.nn.parallel.DistributedDataParallel = SerializedDataParallel
 sys.path.insert(0, str(Path(sys.argv[1]).resolve().parent))
-runpy.run_path(sys.argv[1], run_name="__main__")
+# The reducer stays referenced until the process exits, without finalization.
+script_globals = runpy.run_path(sys.argv[1], run_name="__main__")
+os._exit(0)
