@@ -13,6 +13,9 @@ the partition's last trained step, and if a substitute has trained a batch of it
 **An end within the absence.** Only the substitutes' turns showed it: `FAULT_SEEDS=3052` reported 3 skipped batches for 2, and a model tester of the checks saw 93 for 1.
 Now a substitute or a returning worker that gets StopIteration searches backward for the last batch, and logs `partition_ended`. A host that finds no batch at all logs no end.
 
+**An end at a substitution.** An independent model tester of the counts saw 2 skipped batches for 1: a worker substituted in the first step that its own partition lacked, which counted as a displaced batch.
+A worker that has substituted now searches for its own end too, and the report subtracts the substitutions from that end on. A worker that never loads a step past its end, as when `job.step_count` comes first, still counts it.
+
 **Cost.** A logarithmic number of `load_batch` calls, once per partition and process.
 
 **What remains.** If the job ends before a substitute or the worker itself has loaded a step past the end, the rest of the absence counts as skipped. Batches were skipped in that case anyway.

@@ -77,3 +77,39 @@ def test_worker_that_returns_after_its_partitions_end_has_no_missing_logs(jobs):
     settings = {"job.step_count": None, "sync.loss_limit": 0.6}
     job = jobs.run_job(write_job(jobs, script, settings))
     assert "log disk failed" not in str(job.get_report()["verdict"])
+
+
+SUBSTITUTION_AT_END = """
+model = torch.nn.Embedding.from_pretrained(torch.zeros(800, 1), freeze=False, sparse=True)
+
+def load_batch(partition, step):
+    is_ended = not partition and (DIRECTORY / "end").exists()
+    if step >= (int((DIRECTORY / "end").read_text()) if is_ended else 400):
+        raise StopIteration
+    return torch.tensor([400 * partition + step])
+
+is_successor = (DIRECTORY / "killed").exists() and ltps.torch.get_worker_index() == 1
+while is_successor and not (DIRECTORY / "end").exists():
+    time.sleep(0.02)
+with Trainer(model, SGD(model.parameters(), lr=2)) as trainer:
+    (DIRECTORY / f"{trainer.worker_index}.pid").write_text(str(os.getpid()))
+    substitution_count = 0
+    for ids in trainer.iterate_batches(load_batch):
+        if (trainer.worker_index, trainer.step_index, trainer.generation) == (0, 15, 1):
+            (DIRECTORY / "killed").touch()
+            os.kill(int((DIRECTORY / "1.pid").read_text()), 9)
+        if trainer.partition_index != trainer.worker_index:
+            if (substitution_count := substitution_count + 1) == 3:
+                # The substitutes' turns alternate, so this is the step of the next one.
+                (DIRECTORY / "new_end").write_text(str(trainer.step_index + 2))
+                (DIRECTORY / "new_end").rename(DIRECTORY / "end")
+        trainer.minimize_loss(-model(ids).sum())
+"""
+
+
+def test_substitution_at_the_end_of_the_own_partition_skips_no_batch(jobs):
+    job = jobs.run_job(write_job(jobs, SUBSTITUTION_AT_END, {"job.step_count": None}))
+    counts = job.load_model()["weight"].ravel()
+    parts = counts[: int((jobs.directory / "end").read_text())], counts[400:]
+    for row, part in zip(job.get_report()["partition_batches"], parts, strict=True):
+        assert (row["trained_count"], row["skipped_count"]) == (part.sum(), (part == 0).sum())

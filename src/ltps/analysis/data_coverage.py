@@ -101,6 +101,13 @@ class PartitionCounts(msgspec.Struct, array_like=True):
             count += stop - end + bisect.bisect_left(steps, end) - bisect.bisect_left(steps, first)
         return count
 
+    def count_displacements_without_batch(self, restored_steps: dict[int, int]) -> int:
+        """Count the steps of `read_partitions` past this partition's end that are not undone."""
+        return sum(
+            self.last_trained_step < self.batch_count <= step < restored_steps.get(key, math.inf)
+            for key, step in (self.read_partitions if self.batch_count else ())
+        )
+
     def add_push(self, incarnation: str, generation: int, step: int) -> None:
         previous, first_step = self.last_pushes.get(incarnation), step
         if previous and previous[::2] == (generation, step):
@@ -239,7 +246,7 @@ class DataAccount(msgspec.Struct):
                 own.add_absence(generation, step, min(step + 1, stop_steps.get(generation, 0)))
             for key in own.discard_incomplete_steps(stop_steps):
                 if key in own.read_partitions and key[1] < restored_steps.get(key[0], math.inf):
-                    own.undo_substitution(account.partitions[own.read_partitions[key]])
+                    own.undo_substitution(account.partitions[own.read_partitions.pop(key)])
         counts = []
         for index, partition in sorted(account.partitions.items()):
             partition.discard_recomputed_steps(restored_steps)
@@ -252,7 +259,9 @@ class DataAccount(msgspec.Struct):
                 partition.count_absent_steps() - absence_excess,
                 lost_counts.get(index, 0),
             )
-            skipped_count = max(0, absent_count + partition.displaced_count) + partition.lag_count
+            displaced_excess = partition.count_displacements_without_batch(restored_steps)
+            displaced_count = partition.displaced_count - displaced_excess
+            skipped_count = max(0, absent_count + displaced_count) + partition.lag_count
             trained_count = max(0, partition.trained_count)
             counts.append(BatchCounts(partition.site, index, trained_count, skipped_count))
         return counts

@@ -87,7 +87,7 @@ class FunctionSource:
         """Of a batch that the next call may overwrite. After one, no batch is loaded ahead."""
         self._signals = StopSignalMonitor()
         self.has_skipped_batches = False
-        """Whether this worker was absent in some steps, in which its partition may have ended."""
+        """Whether this worker was absent or a substitute in a step that its partition may lack."""
         self._ended_partitions: set[int] = set()
 
     def has_batch(self, step: int) -> bool:
@@ -102,6 +102,7 @@ class FunctionSource:
         self._is_batch_taken, batch = True, self._get_batch(step)
         if batch:
             self.verifier.add_batch(batch.partition, step, batch.value)
+            self.has_skipped_batches |= batch.partition != self._worker_index
         return batch
 
     def end_step(self, step: int) -> DataEnd:
