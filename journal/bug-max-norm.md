@@ -32,7 +32,8 @@ one step without batches follows if a checkpoint of that step may have begun.
 **Failed attempt.** The first version kept the earlier state although buffers had changed, and a model tester got a best checkpoint without its last update of a moving average. Changed buffers now take precedence.
 
 **Cost.** Such a restore repeats the validation, and the last iteration if the validation is within the loop. A script that omits `trainer.step()` while `is_skipping` then loses the code after that call
-once, with a warning, also after a crash.
+once, with a warning, also after a crash. An independent model tester of this fix found that; it is an expected failure in tests/known_issues/test_validated_exports.py.
+Without the repetition, the same script would lose the renormalization without a warning.
 
 **Open.** If buffers change between the step and the checkpoint's state, that one renormalization is still lost. tests/known_issues/test_validated_exports.py.
 

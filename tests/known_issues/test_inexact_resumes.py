@@ -129,6 +129,30 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for epoch in range(2):
         score = train_epoch(score)
 """
+NESTED_TOTALS = """
+from collections import defaultdict
+
+def train_epoch(split="train", name="loss"):
+    totals = {totals}
+    for batch in trainer.iterate_batches(range(7)):
+        train_batch(batch)
+        totals{keys} += batch
+    return totals
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        optimizer.param_groups[0]["lr"] = train_epoch()["train"]["loss"]
+"""
+TENSOR_GRADIENT = """
+offset, count = torch.zeros(1, requires_grad=True), 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        count += 1
+        (count * (offset + model.bias)).backward()
+        train_batch(offset.item())
+        offset.data += offset.grad
+        offset.grad = None
+"""
 RANGE_AROUND_NEXT = """
 with ltps.torch.Trainer(model, optimizer) as trainer:
     batches = trainer.iterate_batches(range(12))
@@ -144,6 +168,19 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     [
         create_case("long_list", "the list blocks its group's restore", TOTAL_BESIDE_LONG_LIST),
         create_case("values", "the method is not the loop's key", TOTALS_READ_THROUGH_VALUES),
+        create_case(
+            "nested_defaultdict",
+            "the resumed script has no inner dict yet",
+            NESTED_TOTALS.format(
+                totals="defaultdict(lambda: defaultdict(float))", keys='["train"]["loss"]'
+            ),
+        ),
+        create_case(
+            "computed_keys",
+            "the slice follows only one computed key",
+            NESTED_TOTALS.format(totals='{"train": {"loss": 0.0}}', keys="[split][name]"),
+        ),
+        create_case("gradient", "the repeated iteration recomputes it", TENSOR_GRADIENT),
         create_case("range", "the range starts again, with a warning", RANGE_AROUND_NEXT),
         create_case(
             "unused_index",

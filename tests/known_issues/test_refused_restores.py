@@ -104,27 +104,3 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 @mark_known_issue("the counter is restored, but not what its first value has initialized")
 def test_resume_runs_the_first_step_branch_of_a_logged_counter(tmp_path):
     assert len(train_script(tmp_path, FIRST_STEP_BRANCH, {5: "step_count"})) == 9
-
-
-SELF_RESETTING_LOADER = """
-class Loader:
-    def __iter__(self):
-        self.items = iter(range(2))
-        return self
-
-    def __next__(self):
-        return next(self.items)
-
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for batch in trainer.iterate_batches(Loader(), 2):
-        train_batch(batch)
-"""
-
-
-@mark_known_issue("an object with `__next__` counts as an iterator that cannot be read again")
-def test_loader_whose_iter_resets_and_returns_it_is_accepted(tmp_path):
-    try:
-        steps = train_script(tmp_path, SELF_RESETTING_LOADER, {})
-    except TypeError as error:
-        raise AssertionError(error) from None
-    assert len(steps) == 4

@@ -205,6 +205,14 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for epoch in range(3):
         optimizer.param_groups[0]["lr"] = train_epoch()
 """
+MAX_RESULT = """
+maximum = torch.zeros(2).max(0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        maximum = (torch.rand(2) + maximum.values).max(0)
+        (maximum.values * model.bias).backward()
+        train_batch(maximum)
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -310,6 +318,7 @@ SCRIPTS = {
     "set_of_steps": SET_OF_STEPS,
     "reassigned_totals": REASSIGNED_TOTALS,
     "container_subclasses": CONTAINER_SUBCLASSES,
+    "max_result": MAX_RESULT,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,
@@ -443,3 +452,80 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             {statement}
 """
     assert train_script(tmp_path, script, {4: "preemption"}) == train_script(tmp_path, script, {})
+
+
+SELF_RESETTING_LOADER = """
+class Loader:
+    def __iter__(self):
+        self.items = iter(range(2))
+        return self
+
+    def __next__(self):
+        return next(self.items)
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(Loader(), 2):
+        train_batch(batch)
+"""
+
+
+def test_loader_whose_iter_resets_and_returns_it_is_accepted(tmp_path):
+    try:
+        steps = train_script(tmp_path, SELF_RESETTING_LOADER, {})
+    except TypeError as error:
+        raise AssertionError(error) from None
+    assert len(steps) == 4
+
+
+SHUFFLING_ITERATOR = """
+class Loader:
+    samples = torch.arange(5)
+
+    def __iter__(self):
+        self.samples, self.index = self.samples[torch.randperm(5)], 0
+        return self
+
+    def __next__(self):
+        if self.index == 5:
+            raise StopIteration
+        self.index += 1
+        return self.samples[self.index - 1]
+
+loader = Loader()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        for batch in trainer.iterate_batches(loader):
+            train_batch(batch, torch.rand(()))
+"""
+
+
+def test_loader_that_resets_itself_is_restored(tmp_path):
+    assert_exact_restores(tmp_path, SHUFFLING_ITERATOR)
+
+
+def test_iterator_that_does_not_reset_itself_is_refused(tmp_path):
+    script = SELF_RESETTING_LOADER.replace("self.items = iter(range(2))", "pass")
+    with pytest.raises(TypeError, match="Loader cannot be read again"):
+        train_script(tmp_path, script, {})
+
+
+EXHAUSTED_SOURCE = """
+class Loader:
+    index = 0
+
+    def __iter__(self):
+        while self.index < 5:
+            self.index += 1
+            yield self.index
+        self.index = 0
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(Loader(), 3):
+        train_batch(batch)
+"""
+
+
+@pytest.mark.parametrize("faults", [{5: "rollback"}, {5: "checkpoint", 10: "rollback"}])
+def test_rollback_repeats_an_epoch_that_has_exhausted_its_source(tmp_path, faults):
+    expected = train_script(tmp_path, EXHAUSTED_SOURCE, {})
+    assert train_script(tmp_path, EXHAUSTED_SOURCE, faults) == expected

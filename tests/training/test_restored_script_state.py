@@ -29,6 +29,25 @@ def test_resume_keeps_a_loss_that_follows_the_step_into_the_state(jobs):
     assert_resume_equals_pytorch(jobs, LOSS_IN_STATE, [STOP_SIGNAL])
 
 
+LOCAL_OPTIMIZER = """
+model, center = UseCounts(1), UseCounts(1)
+center_optimizer = SGD(center.parameters(), 0.1, momentum=0.9)
+state = {"center": center, "optimizer": center_optimizer}
+with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:
+    for target in trainer.iterate_batches(range(1, 9)):
+        center_optimizer.zero_grad(set_to_none=False)
+        trainer.minimize_loss((model.counts + center.counts - target).square().sum())
+        center.counts.grad.data *= 0.5
+        center_optimizer.step()
+        if trainer.step_index == 2:
+            wait_for_stop_signal()
+"""
+
+
+def test_resume_keeps_the_gradients_of_an_optimizer_in_the_state(jobs):
+    assert_resume_equals_pytorch(jobs, LOCAL_OPTIMIZER, [STOP_SIGNAL])
+
+
 OVERSIZED_RESULT = """
 model, state = UseCounts(1), {{"total": 1.0}}
 with Trainer(model, SGD(model.parameters(), 0.3), state=state) as trainer:

@@ -71,8 +71,13 @@ class _LostResult(Tensor):
 
 
 class IterationResults:
-    def __init__(self, generate_frames: Callable[[], Iterator[tuple[FrameType, int]]]) -> None:
+    def __init__(
+        self,
+        generate_frames: Callable[[], Iterator[tuple[FrameType, int]]],
+        get_local_parameters: Callable[[], dict[str, Tensor]],
+    ) -> None:
         self._generate_frames = generate_frames
+        self._get_local_parameters = get_local_parameters
         self._previous: dict[str, Callable[[], Any]] = {}
         """A reference to each value as of the previous step or the start of a repetition."""
         self._clocks = ClockReadings()
@@ -95,6 +100,7 @@ class IterationResults:
             return value
 
         self._visit_variables(record_value)
+        self._visit_gradients(record_value)
 
         def select_results(byte_count: int) -> SavedResults:
             results = dict(values)
@@ -141,6 +147,17 @@ class IterationResults:
             return value
 
         self._visit_variables(restore_value)
+        self._visit_gradients(restore_value)
+
+    def _visit_gradients(self, visit: _Visit) -> None:
+        """Visit copies, since the script may change or reuse a gradient in place."""
+        for path, parameter in self._get_local_parameters().items():
+            if is_plain_tensor(parameter.grad):
+                gradient = parameter.grad.detach().clone()
+                result = visit(f"{path}.grad", gradient, False)
+                is_compatible = (result.shape, result.dtype) == (gradient.shape, gradient.dtype)
+                if result is not gradient and is_compatible:
+                    parameter.grad = result if isinstance(result, _LostResult) else result.clone()
 
     def _visit_variables(self, visit: _Visit) -> None:
         """Visit each object once, by its path from the outermost frame that has one."""

@@ -89,7 +89,7 @@ class _LoggedSampler:
 
 class LoaderAdapter:
     def __init__(self, loader: Any, substitute_initial_state: StateSubstitution) -> None:
-        if isinstance(loader, Iterator) and not isinstance(loader, Stateful):
+        if _is_single_use(loader) and not isinstance(loader, Stateful):
             raise TypeError(
                 f"a {type(loader).__name__} cannot be read again after a rollback; pass a "
                 "DataLoader, another iterable, or a load_batch function"
@@ -339,6 +339,15 @@ class LoaderAdapter:
             return {name: logged}
         collate = functools.partial(collate_with_states, loader.collate_fn)
         return {name: logged, "collate_fn": collate}
+
+
+def _is_single_use(loader: Any) -> bool:
+    """Return whether it is an iterator whose `__iter__` is built in, or only returns `self`.
+
+    Any other may reset the loader. Its replays are verified like those of every iterable.
+    """
+    code = getattr(type(loader).__iter__, "__code__", None)
+    return isinstance(loader, Iterator) and not (code and code.co_names)
 
 
 def _apply_node_state(loader: Any, is_between_passes: bool) -> None:

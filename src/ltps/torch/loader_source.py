@@ -156,8 +156,9 @@ class LoaderSource:
     def has_batch(self, step: int) -> bool:
         while self._reader or self._next_epoch < self._stop_epoch:
             reader = self._reader or self._start_pass()
-            if reader.has_batch():
-                self._verify_pass_start()
+            has_batch = reader.has_batch()
+            self._verify_pass_start()  # The undone steps may have exhausted the source.
+            if has_batch:
                 return True
             if not reader.batch_index and self._stop_epoch in (math.inf, self._next_epoch):
                 break  # An empty partition would never end unlimited epochs.

@@ -8,6 +8,7 @@ from typing import Any, Protocol, runtime_checkable
 import safetensors.torch
 import torch
 from torch import Tensor, nn
+from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ltps.checkpoint.parts import list_changed_buffers
@@ -107,6 +108,17 @@ class LocalState:
         """Return those whose members `restore_state` sets."""
         groups = [group for item in self._schedule.optimizers for group in item.param_groups]
         return [*self._schedule.saved_objects, *groups]
+
+    def get_local_parameters(self) -> dict[str, Tensor]:
+        """Return those of the optimizers in `state` that the script steps itself, by path."""
+        entries = {} if isinstance(self._user_state, Stateful) else self._user_state
+        return {
+            f"state[{name!r}].param_groups[{group_index}]['params'][{index}]": parameter
+            for name, value in entries.items()
+            if isinstance(value, Optimizer) and id(value) not in self._managed_ids
+            for group_index, group in enumerate(value.param_groups)
+            for index, parameter in enumerate(group["params"])
+        }
 
     def has_values(self) -> bool:
         """Return whether the script has `state` or buffers, which any iteration may change."""

@@ -117,7 +117,9 @@ class LoopState:
         self._first_random_states: States = {}
         self._encode_earlier_state: Callable[[], tuple[bytes, list[Any]]] | None = None
         """The script's `state` at the start of `_iterations`."""
-        self._results = IterationResults(self.variables.generate_frames)
+        self._results = IterationResults(
+            self.variables.generate_frames, local_state.get_local_parameters
+        )
         self._select_results: Callable[[int], SavedResults] | None = None
         """Those of `_iterations`, from its `trainer.step()` on."""
         self._repeated_random_states: tuple[GeneratorSet, States] | None = None

@@ -70,12 +70,15 @@ def convert_from_builtin(saved: Any, template: Any) -> Any:
     if type(template) is defaultdict and type(saved) is dict:
         return defaultdict(template.default_factory, saved)
     if _is_namedtuple(template) and type(saved) is tuple and len(saved) == len(template):
-        return template._make(saved)
+        return getattr(template, "_make", type(template))(saved)
     return saved
 
 
 def _is_namedtuple(value: Any) -> bool:
-    return isinstance(value, tuple) and hasattr(type(value), "_make")
+    """Include PyTorch's, such as the result of `Tensor.max(dim)`."""
+    kind = type(value)
+    is_named = hasattr(kind, "_make") or kind.__module__ == "torch.return_types"
+    return isinstance(value, tuple) and is_named
 
 
 def is_equal_value(value: Any, saved: Any) -> bool:
