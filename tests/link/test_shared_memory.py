@@ -3,6 +3,7 @@ import queue
 import random
 import select
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -95,18 +96,19 @@ def test_the_peers_exit_ends_the_wait(pair):
     assert not pair.reader.wait_for_input()
 
 
-def test_relay_accepts_only_a_process_that_knows_the_secret():
-    def create_network(peer_id):
-        network = SimpleNamespace(peer_id=peer_id)
-        return HostNetwork(SimpleNamespace(network=network, call_soon=callbacks.put))
+def create_network(peer_id, call_soon=lambda _: None):
+    network = SimpleNamespace(peer_id=peer_id)
+    return HostNetwork(SimpleNamespace(network=network, call_soon=call_soon))
 
+
+def test_relay_accepts_only_a_process_that_knows_the_secret():
     def connect_socket():
         connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         connection.connect(listener.getsockname())
         return connection
 
     callbacks, listener = queue.Queue(), create_listener()
-    create_network(b"r").accept_peers(listener, b"secret")
+    create_network(b"r", callbacks.put).accept_peers(listener, b"secret")
     with connect_socket() as connection:
         with pytest.raises(ConnectionError, match="lacks the job secret"):
             authenticate_peer(connection, b"another job's secret", is_listener=False)
@@ -117,3 +119,17 @@ def test_relay_accepts_only_a_process_that_knows_the_secret():
         assert socket.recv_fds(connection, 100, 1)[:2] == (b"", [])
     assert callbacks.empty()
     assert create_network(b"w").connect_peer(listener.getsockname(), b"secret") == b"r"
+
+
+def test_worker_waits_for_the_successor_of_a_relay_that_is_exiting():
+    listener, relay = create_listener(), create_network(b"r")
+    threads = set(threading.enumerate())
+    relay.accept_peers(listener, b"secret")
+    [accept_thread] = set(threading.enumerate()) - threads
+    relay.is_accepting = False
+    with ThreadPoolExecutor(1) as pool:
+        relay_id = pool.submit(create_network(b"w").connect_peer, listener.getsockname(), b"secret")
+        while accept_thread.is_alive() and not relay_id.done():
+            accept_thread.join(0.01)
+        create_network(b"s").accept_peers(listener, b"secret")
+        assert relay_id.result() == b"s"

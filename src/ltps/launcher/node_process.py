@@ -141,4 +141,6 @@ class NodeProcess:
             self._reports.send_report(JobEndReceived(self._name))
         if self._get_outcome():
             self.loop.stop()
+            if self.host_network:  # A worker that connects to an exiting relay is lost with it.
+                self.host_network.is_accepting = False
         return min(timer, self._report_time)

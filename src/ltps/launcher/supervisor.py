@@ -173,8 +173,9 @@ class Supervisor:
         if not all(fork_server.is_alive() for fork_server in self._fork_servers.values()):
             raise ChildProcessError("a fork server exited, which ended its processes")
         self._scheduled.sort(key=lambda process: process.start_time)
-        while self._scheduled and self._scheduled[0].start_time <= time.monotonic():
-            self._fork_process(self._scheduled.pop(0))
+        for process in list(filter(self._is_due, self._scheduled)):
+            self._scheduled.remove(process)
+            self._fork_process(process)
         exited = []
         reports = self._launch.reports.wait_for_reports(timeout_s)
         self._clock.advance(time.monotonic())
@@ -221,6 +222,21 @@ class Supervisor:
                 print_error(f"warning: {name} is {process.kill_reason}")
                 self._kill_process(process)
         return exited
+
+    def _is_due(self, process: Process) -> bool:
+        """A relay waits up to a failure timeout for the exits of its predecessor's new workers.
+
+        Its own workers could otherwise complete the job, and a rollback would admit those too.
+        """
+        elapsed_s = time.monotonic() - process.start_time
+        if process.spec.role != "relay" or not 0 <= elapsed_s < self._clock.failure_timeout_s:
+            return elapsed_s >= 0
+        listener = self._launch.get_relay_listener(process.spec)
+        return not any(
+            item.peer_id and self._launch.get_relay_listener(item.spec) is listener
+            for item in self.running.values()
+            if not item.has_stepped
+        )
 
     def _is_unkillable_worker(self, process: Process) -> bool:
         """A thread that waits for a hung disk survives SIGKILL. The job's end does not wait."""

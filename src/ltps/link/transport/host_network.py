@@ -77,6 +77,8 @@ class HostNetwork:
         self._endpoint = loop.network
         self._channels: dict[PeerId, Channel] = {}
         self._exited_peers: set[PeerId] = set()
+        self.is_accepting = True
+        """Once it is False, a process that connects waits for the listener's next owner."""
         self.node: Node
         self.on_connect: Callable[[PeerId], None] = lambda _: None
         self.on_exit: Callable[[PeerId], None] = lambda _: None
@@ -115,6 +117,9 @@ class HostNetwork:
         def accept_connections() -> None:
             while True:
                 connection, _ = listener.accept()
+                if not self.is_accepting:
+                    connection.close()  # `connect_peer` connects again.
+                    return
                 threading.Thread(target=serve_connection, args=[connection], daemon=True).start()
 
         threading.Thread(target=accept_connections, daemon=True).start()
