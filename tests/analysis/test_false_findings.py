@@ -35,8 +35,9 @@ def test_worker_on_a_spare_host_causes_no_duplicate_finding(jobs):
     job.wait_for_step(5)
     spare = jobs.start_node(job_file, "spare", worker_count=2)
     time.sleep(12)  # A spare worker logs nothing.
+    kill_time = time.time()
     job.signal_node("worker:0")
-    wait_for_next_event(job, "process_started", node="worker:0")
+    wait_for_next_event(job, "process_started", kill_time, node="worker:0")
     job.wait_for_step(job.read_events("step_closed")[-1]["step"] + 300)
     (jobs.directory / "finish").touch()
     for host in job, spare:

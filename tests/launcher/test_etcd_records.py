@@ -9,6 +9,7 @@ from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
 from tests.support.etcd import EtcdCluster
+from tests.support.preloading import PRELOAD_PREFIX, continue_launchers
 
 SHORT_TIMEOUT = {"cluster.stall_timeout_s": 10}
 """A blocked launch waits this long for the stores that etcd's record names."""
@@ -19,7 +20,9 @@ def start_node(jobs, tmp_path):
     def start_job(directory, step_count, *flags, settings=None):
         roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
         overrides = {"job.step_count": step_count, **(settings or {})}
-        return jobs.start_node(job_file, directory, *flags, overrides=overrides, **roles)
+        options = {"overrides": overrides, "command_prefix": PRELOAD_PREFIX}
+        continue_launchers(job := jobs.start_node(job_file, directory, *flags, **options, **roles))
+        return job
 
     with EtcdCluster(tmp_path / "etcd") as etcd:
         job_file = jobs.write_job(

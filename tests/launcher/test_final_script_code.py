@@ -6,6 +6,7 @@ import pytest
 
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import create_script
+from tests.support.preloading import PRELOAD_PREFIX, continue_launchers
 from tests.support.scripts import (
     SCRIPT_HEADER,
     STOP_AT_MARKER,
@@ -112,10 +113,12 @@ def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_
     job_file = jobs.write_job(create_script(epilogue=EPILOGUE), settings)
     marker_path = jobs.directory / "fail"
     roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
-    job = jobs.start_node(job_file, "first", environment={"FAILS": str(marker_path)}, **roles)
+    options = {"environment": {"FAILS": str(marker_path)}, "command_prefix": PRELOAD_PREFIX}
+    job = jobs.start_node(job_file, "first", **options, **roles)
     with UdpProxy(jobs.coordinator) as proxy:
         jobs.coordinator = proxy.address
-        host = jobs.start_node(job_file, "second", worker_count=1)
+        host = jobs.start_node(job_file, "second", worker_count=1, command_prefix=PRELOAD_PREFIX)
+        continue_launchers(job, host)
         # Only the second host's worker can exit, after that host has learned of the last step.
         job.wait_for_event("log_closed", lambda event: event["node"].startswith("worker"))
         proxy.is_blocked = True

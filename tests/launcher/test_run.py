@@ -17,6 +17,7 @@ from tests.launcher.scripts import (
     create_script,
 )
 from tests.support.jobs import run_ltps, wait_until
+from tests.support.preloading import PRELOAD_PREFIX, continue_launchers, wait_for_imports
 
 ENDLESS_SETTINGS = {**EXACT_SETTINGS, "job.step_count": ENDLESS_STEP_COUNT}
 SUBPROCESS_SETUP = """
@@ -129,9 +130,11 @@ def test_past_and_future_stop_times_export_the_saved_checkpoint(jobs):
     job = jobs.run_job(job_file, overrides={"job.step_count": 10})
     (job.output_directory / "model.safetensors").unlink()
     for delay_s in -1, 20:
+        wait_for_imports(job := jobs.start_job(job_file, command_prefix=PRELOAD_PREFIX))
         stop_time = datetime.datetime.now() + datetime.timedelta(seconds=delay_s)
-        overrides = {"job.stop_time": stop_time.isoformat()}
-        job = jobs.run_job(job_file, ExitCode.STOP_TIME, overrides=overrides)
+        jobs.write_job(create_script(), ENDLESS_SETTINGS | {"job.stop_time": stop_time.isoformat()})
+        continue_launchers(job)
+        job.wait_for_exit(ExitCode.STOP_TIME)
         assert datetime.datetime.now() >= stop_time
         saved_step = job.read_events("checkpoint_saved")[-1]["step"]
         np.testing.assert_array_equal(job.load_model()["weight"], saved_step)

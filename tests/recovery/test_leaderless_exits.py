@@ -12,6 +12,7 @@ def test_training_continues_if_a_worker_is_killed_while_the_leader_is_paused(job
     job_file = jobs.write_job(create_script(in_step=STOP_AT_MARKER), settings)
     job = jobs.start_job(job_file)
     job.wait_for_step(25)  # Without a deadline, the step timer starts after 20 steps.
+    job.wait_for_event("worker_step")  # Each process flushes its log at its own time.
     job.signal_node("coordinator:0", signal.SIGSTOP)
     job.signal_node("worker:2")
     step = max(event["step"] for event in job.read_events("worker_step"))

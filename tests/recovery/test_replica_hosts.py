@@ -89,7 +89,7 @@ def test_only_shard_leaves_a_hung_disk(jobs):
     settings = {"cluster.shard_count": 1, "cluster.stall_timeout_s": 60}
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)
     job = hosts.start_training()
-    owner = job.read_events("step_closed", hop="shard")[-1]["node"]
+    owner = job.wait_for_step(0)["node"]
     path = hosts.get_fault_path(hosts.get_server_host(owner), "hang")
     path.touch()
     detection = job.wait_for_event("slow_server_detected", timeout_s=90)
