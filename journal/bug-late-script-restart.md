@@ -16,7 +16,16 @@ before the first loop, which needs the successors.
 **A regression.** A model tester of the rollbacks showed that a script which hung before its restart was never evicted: the waiting successors were no members of the generation, so nobody seemed to wait for it.
 They count as waiting now, and their partitions' absence timers stop; without the latter, the job still failed at the moment of the eviction. Test: `test_script_that_hangs_before_its_restart_is_evicted`.
 
-**Open.** If all scripts of a relay restart, their successors can be lost with "its relay has exited", which costs another restart and rollback. A successor connects to the old relay while another script still runs.
+**All scripts of a relay.** Their successors were lost with "its relay has exited", which cost another restart and rollback. The logs of the test suite showed two causes that the first analysis had missed:
+
+- A relay delivers its last messages for up to 0.3 s, and accepted workers meanwhile. It now leaves them to its successor. Test: `test_worker_waits_for_the_successor_of_a_relay_that_is_exiting`.
+- The new relay's worker could register before the exits of the old relay's workers were reported, so a rollback admitted those. The launcher now starts the relay after the exits of the connected workers
+  that have made no step. Cost: up to one failure timeout if such a worker is paused. Test: tests/launcher/test_supervisor.py.
+
+With three scripts that exit 0.4 s apart, the job took a fourth generation in 5 of 5 runs before, in 4 of 5 with the first change alone, and in 0 of 5 with both.
+With simultaneous exits, successors were lost in 5 of 5 runs before, and in 1 of 5 with the first change.
+
+**Open.** A successor that connects to the old relay while another script still runs is lost with it, and restarts again. If the relay notices its last member's exit only after that worker's successor has connected, this still costs a rollback.
 That relay must exit with its last member, since the servers then fence it, and a worker registers with the id of its relay. Moving to another relay needs a new control message, so no fix was written. tests/known_issues/test_repeated_failures.py.
 It once failed `test_script_that_cannot_run_twice_gets_a_new_process` under load, which now counts the processes of workers without a relay.
 

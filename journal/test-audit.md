@@ -125,3 +125,14 @@ Two independent model reviewers read them. No seed or numeric tolerance changed,
 
 `test_no_loop_makes_a_system_call_on_a_file` failed once: a server needs 15 s to start under strace, and the test drained a host before the killed server had returned, which ltps rightly refused.
 It now waits for that server. No reviewer has read this added line.
+
+## A search for intermittent failures in 24e0463
+
+In the logs of three full runs, the first generation began after a median of 3.1-3.8 s, and within 4.6 s in 90% of the launches.
+No limit, workload, seed or assertion changed:
+
+| Test | Race | Change |
+|---|---|---|
+| test_etcd_records.py, `test_host_that_never_receives_the_result...`, `test_past_and_future_stop_times...` | The import of PyTorch counted toward 10 s or 20 s; the last two had failed under load | The launchers import it before their timers start (tests/support/preloading.py) |
+| test_leaderless_exits.py, `test_only_shard_leaves_a_hung_disk` | They read one process's events after waiting only for another's. Found by reading | They wait for the event |
+| `test_worker_on_a_spare_host_causes_no_duplicate_finding` | The wait ignored a successor that started before the test read the clock. Found by reading | It reads the clock before the kill |
