@@ -27,3 +27,13 @@ The tests are in tests/known_issues/test_uncompared_batches.py.
 **Failed attempt.** A rejoining worker reloaded and digested its batches since the checkpoint. That refused the swapped samples, but the other worker of a stateless job then paused for 10.5 s
 after 100 steps of 0.1 s each, and would pause for up to `checkpoint.interval_s` after every lost worker. It was undone.
 A source whose replay raises cannot show its earlier batches at all. An edited state would need a log of the edits, which is another checkpoint format.
+
+## Results in the batches of a list
+
+**Found by** an independent model tester of the client. After `batch["z"] = model(batch["x"])` in a loop over a list of dicts, a rollback exited with 2. Release 0.3 accepted such a float field if its key sorted last.
+
+**Cause.** The replay digests the same dicts, which the loop has changed since.
+
+**Fix.** The digest of a list's dict omits tensors with a `grad_fn`, which follow the weights (`annotated_batches` in tests/training/test_epoch_decisions.py).
+
+**Open.** An added number or detached tensor cannot be told from changed data, and is refused (tests/known_issues/test_refused_restores.py).

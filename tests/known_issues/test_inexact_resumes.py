@@ -192,3 +192,39 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_trains_the_same_steps_without_a_warning(tmp_path, script):
     expected = train_script(tmp_path, script, {})
     assert train_script(tmp_path, script, {5: "preemption"}) == expected
+
+
+PARTNER_TOTAL = """
+def train_epoch():
+    correct_count = count = 0
+    for batch in trainer.iterate_batches(range(9)):
+        train_batch(batch)
+        correct_count += 1
+        count += 1
+    assert correct_count == count
+    return count
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    train_epoch()
+"""
+BEST_WEIGHTS = """
+best_error, best_weights = 9, None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(9):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch)
+        if trainer.is_skipping:
+            continue
+        if epoch < best_error:
+            best_error, best_weights = float(epoch), model.bias.detach().clone()
+        elif epoch > best_error + 2:
+            break
+assert best_weights is not None
+"""
+
+
+@mark_known_issue("a variable that only the code after a loop reads is in no slice")
+@pytest.mark.parametrize("script", [PARTNER_TOTAL, BEST_WEIGHTS], ids=["total", "best_weights"])
+def test_resume_keeps_the_variables_that_change_with_a_restored_one(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    assert train_script(tmp_path, script, {7: "preemption"}) == expected

@@ -4,7 +4,7 @@ import pytest
 
 from ltps.worker.client import JobEndedError
 from tests.known_issues.support import create_case, mark_known_issue
-from tests.training.test_epoch_decisions import train_script
+from tests.training.test_epoch_decisions import ANNOTATED_BATCHES, train_script
 
 EARLY_STOPPED_PHASE = """
 state = {"best": 9}
@@ -49,6 +49,16 @@ def test_resume_passes_other_loops_than_the_first_run(tmp_path, script):
     except JobEndedError as error:
         actual = error.outcome.reason
     assert actual == expected
+
+
+@mark_known_issue("the replay digests what the script has added to the list's batches")
+def test_resume_accepts_a_list_to_whose_batches_the_script_adds_a_number(tmp_path):
+    script = ANNOTATED_BATCHES.replace('model(batch["x"]) + epoch', "0.5")
+    try:
+        steps = train_script(tmp_path, script, {7: "step_count"})
+    except ValueError as error:
+        raise AssertionError(error) from None
+    assert len(steps) == 15
 
 
 RANDOM_PROCESSES = """

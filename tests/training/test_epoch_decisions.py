@@ -213,6 +213,30 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         (maximum.values * model.bias).backward()
         train_batch(maximum)
 """
+GROWN_VARIABLES = """
+weights, teacher = torch.ones(1), None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(range(5)):
+            (len(weights) * (teacher or model).bias).backward()
+            train_batch(len(weights), teacher)
+        weights, teacher = torch.ones(20_000), torch.nn.Linear(1, 1)
+"""
+DISABLED_PROGRESS_BAR = """
+from tqdm import tqdm
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        for batch in tqdm(trainer.iterate_batches(range(3)), disable=trainer.is_skipping):
+            train_batch(batch)
+"""
+ANNOTATED_BATCHES = """
+batches = [{"x": torch.rand(1), "y": index} for index in range(5)]
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(batches):
+            batch["logits"] = model(batch["x"]) + epoch
+            train_batch(batch["y"])
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -319,6 +343,9 @@ SCRIPTS = {
     "reassigned_totals": REASSIGNED_TOTALS,
     "container_subclasses": CONTAINER_SUBCLASSES,
     "max_result": MAX_RESULT,
+    "grown_variables": GROWN_VARIABLES,
+    "disabled_progress_bar": DISABLED_PROGRESS_BAR,
+    "annotated_batches": ANNOTATED_BATCHES,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

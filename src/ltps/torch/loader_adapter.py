@@ -238,14 +238,15 @@ class LoaderAdapter:
         if self.is_map_style and self.is_persistent:
             batch, states = batch
             self._latest_process_states.update(states)
+        fields = _omit_results(batch) if self.is_sequence else batch
         if not (self.first_batch_crcs or self.is_stateful):
-            self.first_batch_crcs = compute_field_crcs(batch) or (0,)
+            self.first_batch_crcs = compute_field_crcs(fields) or (0,)
         if self.is_map_style:
             contents = (self.digest.contents or Digest()).add_batch(batch)
             indices = self._clone._logged_sampler.digests.popleft()
             self.digest = dataclasses.replace(indices, contents=contents)
         else:
-            self.digest = self.digest.add_batch(batch)
+            self.digest = self.digest.add_batch(fields)
         return batch
 
     def reload_outer_batch(self, is_last: bool) -> Any:
@@ -348,6 +349,17 @@ def _is_single_use(loader: Any) -> bool:
     """
     code = getattr(type(loader).__iter__, "__code__", None)
     return isinstance(loader, Iterator) and not (code and code.co_names)
+
+
+def _omit_results(batch: Any) -> Any:
+    """A list keeps the outputs of the model that the script has added to its dicts."""
+    if type(batch) is not dict:
+        return batch
+    return {
+        key: value
+        for key, value in batch.items()
+        if not (isinstance(value, torch.Tensor) and value.grad_fn)
+    }
 
 
 def _apply_node_state(loader: Any, is_between_passes: bool) -> None:

@@ -6,6 +6,7 @@ compared (journal/script-effects.md).
 
 import dataclasses
 import functools
+import inspect
 import zlib
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
@@ -30,6 +31,7 @@ from ltps.torch.script_objects import (
     ObjectState,
     get_member,
     get_record_attributes,
+    is_script_module,
 )
 from ltps.torch.script_sinks import Sinks, find_sinks
 from ltps.torch.script_slice import (
@@ -146,7 +148,9 @@ class VariableMonitor:
 
     def begin_loop(self) -> None:
         self._loop_count, self._ended_loop_step_count = self._loop_count + 1, self._step_count
-        site = ", ".join(f"line {line}" for _, line in self.generate_frames())
+        site = ", ".join(
+            f"line {line}" for frame, line in self.generate_frames() if not _is_wrapper(frame)
+        )
         is_new_site = not self._loop_sites or site != self._loop_sites[-1][1]
         if is_new_site and len(self._loop_sites) < _MAX_SITE_COUNT:
             self._loop_sites += ((self._loop_count, site),)
@@ -513,6 +517,12 @@ class VariableMonitor:
                 return ...
             value = get_member(value, key)
         return ... if id(value) in self._restored_ids else value
+
+
+def _is_wrapper(frame: FrameType) -> bool:
+    """Return whether it is an installed generator, such as tqdm's, whose options select a line."""
+    is_generator = bool(frame.f_code.co_flags & inspect.CO_GENERATOR)
+    return is_generator and not is_script_module(frame.f_globals.get("__name__"))
 
 
 def _set_member(owner: Any, key: Any, value: object) -> None:

@@ -154,6 +154,8 @@ class VariableValues:
             data, is_assigned = saved.values.get(name, (history.first_data, False))
             if data is None or (name not in saved.values and history.weight_checksum):
                 continue  # In the second case, an earlier release has written the checkpoint.
+            if name in saved.unsaved:
+                continue  # It no longer had its first value, and the script has rebuilt or kept it.
             if name not in saved.values and self._is_left_alone(name, slot):
                 continue
             value = convert_from_builtin(decode_value(data), history.first_value)
