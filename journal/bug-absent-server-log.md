@@ -1,4 +1,4 @@
-# An absent server log is taken for a violation (open)
+# An absent server log was taken for a violation
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The check takes any complete log with a server's name for that server's log of every generation.
 
-**No fix was tried.** A log names a generation only through its steps, so matching by generation would also excuse a real violation of a server that closed none. That needs the store id at the start of each log.
+**Fix.** A replica in a store that no log names is unconfirmed, not a violation, if a server's log is provably absent: no log of a shard's server shows that generation,
+or more hosts have joined under a server's name than it has logs. Closed steps alone would not prove it, since a server may close none, so its restores and handovers count too.
 
-**Test.** tests/known_issues/test_absent_server_logs.py.
+**Cost.** None. A store that any log names is checked as before.
+
+**Test.** tests/analysis/test_absent_server_logs.py.

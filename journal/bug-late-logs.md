@@ -9,7 +9,11 @@ A standby that had missed a failed launch failed the gate of the corrected rerun
 
 **Fix.** A start or end that precedes the newest `job_started` only joins the history. An exception counts unless its process ended with an earlier launch.
 
-**Cost.** If a standby's clock is behind the first leader's by more than the launch's duration, its outcome is not shown, and the verdict is not `good`. A clock that is set back between two launches can likewise
-leave the earlier status. An independent model tester of the fix showed both; the expected failure is in tests/known_issues/test_coordinator_hosts.py.
+**Regression.** If a standby's clock was behind the first leader's by more than the launch's duration, its outcome was not shown, as an independent model tester of the fix found. An earlier-dated outcome now counts
+if its saved step is beyond the one from which the current launch started, and its leader has logged no earlier generation, which would mean abandoned steps.
+
+**Open.** That standby's outcome is still hidden if the launch has saved no step, and in a summary that is rebuilt without `summary.msgpack`, which reads its log first (tests/known_issues/test_coordinator_hosts.py).
+Adopting an outcome that was read before the start was rejected: a launch that has lost all state repeats generations, and would be shown as finished. A clock that is set back between two launches can
+leave the earlier status too.
 
 **Test.** tests/analysis/test_late_logs.py. The other two symptoms were checked with the finder's scripts; that of the standby timed out before its check in one of two runs.

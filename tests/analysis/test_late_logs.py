@@ -2,7 +2,12 @@
 
 import shutil
 
+import pytest
+
 from ltps.exchange.assignment import ExitCode
+from ltps.logs.control_events import CheckpointSaved, JobEnded, JobStarted, OutcomeConfirmed
+from tests.analysis.editable_log import EditableLog
+from tests.analysis.synthetic_job import summarize_records
 from tests.launcher.scripts import create_script
 from tests.support.scripts import STOP_AT_MARKER, wait_for_exit, wait_while_running
 
@@ -28,3 +33,36 @@ def test_job_that_resumes_in_a_new_output_directory_is_running(jobs, tmp_path):
     (jobs.directory / "finish").touch()
     wait_for_exit(job, 60)
     assert job.get_status()["state"] == "finished"
+
+
+def test_outcome_of_a_standby_with_an_earlier_clock_is_shown():
+    log = EditableLog()
+    started = log.find_record("job_started")
+    started["time"] += 3600
+    log.omit_event(log.find_record("job_ended"))
+    log.add_process("coordinator:1", JobStarted(started["config"]), JobEnded(0, "finished", 45))
+    assert summarize_records(log.records).ended
+
+
+def create_running_log(first_step):
+    log = EditableLog()
+    log.find_record("generation_started").update(generation=2, first_step=first_step)
+    for record in log.records:
+        record["time"] += 3600
+    log.omit_event(log.find_record("job_ended"))
+    return log, JobStarted(log.find_record("job_started")["config"])
+
+
+def test_confirmation_of_a_standby_with_an_earlier_clock_is_shown():
+    log, started = create_running_log(first_step=20)
+    ended = JobEnded(0, "finished", 45, is_provisional=True)
+    log.add_process("coordinator:1", started, ended, OutcomeConfirmed(1, "evaluation failed", 10))
+    assert summarize_records(log.records).ended == JobEnded(1, "evaluation failed", 45)
+
+
+@pytest.mark.parametrize("saved_step", [20, 40], ids=["resumed", "abandoned"])
+def test_late_outcome_of_an_earlier_launch_is_not_shown(saved_step):
+    log, started = create_running_log(first_step=20)
+    events = [started, CheckpointSaved(1, saved_step, 0.1, {}), JobEnded(0, "finished", saved_step)]
+    log.add_process("coordinator:1", *events, OutcomeConfirmed(0, "finished", saved_step))
+    assert summarize_records(log.records).ended is None

@@ -16,7 +16,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.analysis.delivery import DeliverySeries, compute_network_shares, format_link, parse_link
+from ltps.analysis.delivery import (
+    DeliverySeries,
+    HostLookup,
+    compute_network_shares,
+    format_link,
+    parse_link,
+)
 from ltps.analysis.series import StepSeries, divide_or_zero
 from ltps.analysis.text import format_clock_time
 from ltps.analysis.verification.loss_statistics import PROMISED_LOSS_FRACTION
@@ -86,7 +92,7 @@ class _Outlier:
 def detect_bias(
     series: DeliverySeries,
     node_sites: Mapping[str, str],
-    node_hosts: Mapping[str, str],
+    list_hosts: HostLookup,
     senders: Collection[str],
     step_count: int,
 ) -> list[BiasFinding]:
@@ -98,7 +104,7 @@ def detect_bias(
     slow_names = {worker.name for worker in slow_workers}
     link_names = series.links.get_names()
     get_shares = functools.partial(
-        compute_network_shares, node_sites, node_hosts, senders, series.links
+        compute_network_shares, node_sites, list_hosts, senders, series.links
     )
     sender_shares = get_shares(series.worker_chunks)
     lossy_workers = _find_loss_outliers(series.worker_chunks, senders, sender_shares)

@@ -1,8 +1,9 @@
 """How much of each link's and each worker's gradient arrived, over the steps."""
 
-import statistics
+import functools
+import itertools
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 import msgspec
 import numpy as np
@@ -14,6 +15,9 @@ from ltps.logs.link_events import TransportCounters
 _LINK_SEPARATOR = " -> "
 _MIN_BUCKET_WIDTH = 5
 _MIN_CHUNK_COUNT = 1e-6
+
+HostLookup = Callable[[str, list[int]], list[str | None]]
+"""Returns the host of a node in each of the given steps."""
 
 
 def format_link(source: str, destination: str) -> str:
@@ -27,37 +31,43 @@ def parse_link(name: str) -> tuple[str, str]:
 
 def compute_network_shares(
     node_sites: Mapping[str, str],
-    node_hosts: Mapping[str, str],
+    list_hosts: HostLookup,
     senders: Collection[str],
     links: StepSeries,
     series: StepSeries,
 ) -> dict[str, NDArray[np.float64]]:
     """Return the part of each sender's and link's traffic that goes to another host.
 
-    It has one value per bucket of `series`, since shards and aggregators move. A sender divides its
+    It has one value per bucket of `series`, since nodes and shards move. A sender divides its
     traffic among its site's servers as the whole site does. Those without any are omitted.
     """
-    hosts = {name: node_hosts.get(name.replace("relay:", "worker:")) for name in node_sites}
     buckets = [range(step, step + series.bucket_width - 1) for step in series.get_first_steps()]
+    middle_steps = [(bucket.start + bucket.stop) // 2 for bucket in buckets]
+    host_indexes: dict[str | None, int] = defaultdict(itertools.count().__next__)
+
+    @functools.cache
+    def get_hosts(node: str) -> NDArray[np.int64]:
+        hosts = list_hosts(node.replace("relay:", "worker:"), middle_steps)
+        return np.array([host_indexes[host] for host in hosts], np.int64)
+
     shares: dict[str, NDArray[np.float64]] = {}
     chunk_counts: dict[str, dict[str, NDArray[np.float64]]] = defaultdict(dict)
     for link in links.get_names():
         source, server = parse_link(link)
         site_senders = [name for name in senders if f"site:{node_sites[name]}" == source]
-        crossings = [hosts[name] != hosts.get(server) for name in site_senders]
         is_local = source == f"site:{node_sites.get(server)}"
-        if crossings:
-            share = statistics.fmean(crossings) if is_local else float(any(crossings))
-            shares[link] = np.full(len(buckets), share)
+        if site_senders:
+            crossings = np.array(list(map(get_hosts, site_senders))) != get_hosts(server)
+            shares[link] = crossings.mean(axis=0) if is_local else crossings.any(axis=0) * 1.0
         if is_local:
             counts = [sum(row[1] for row in links.select_values(link, item)) for item in buckets]
             # The addend divides the traffic evenly in a bucket that no server has logged.
             chunk_counts[node_sites[server]][server] = np.array(counts) + _MIN_CHUNK_COUNT
     for name in senders:
         if by_server := chunk_counts.get(node_sites[name]):
-            remote = [hosts[name] != hosts[server] for server in by_server]
+            is_remote = np.array(list(map(get_hosts, by_server))) != get_hosts(name)
             totals = np.array(list(by_server.values()))
-            shares[name] = (totals[remote].sum(axis=0) / totals.sum(axis=0)).round(3)
+            shares[name] = ((totals * is_remote).sum(axis=0) / totals.sum(axis=0)).round(3)
     return shares
 
 

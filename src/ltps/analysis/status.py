@@ -107,7 +107,7 @@ def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
     senders = {name for name in node_sites if name.startswith(("worker:", "relay:"))}
     for first, last in summary.relayed_ranges:
         senders -= {f"worker:{index}" for index in range(first, last + 1)}
-    findings = detect_bias(series, node_sites, summary.node_hosts, senders, summary.get_step())
+    findings = detect_bias(series, node_sites, summary.list_hosts, senders, summary.get_step())
     for finding in findings:
         finding.times = summary.step_history.estimate_times(finding.first_step, finding.last_step)
     return findings

@@ -4,6 +4,7 @@ Events must be in order within an incarnation, and `job_started` must precede th
 configures. The summary is serializable, so it outlives the log segments that rotation removes.
 """
 
+import bisect
 import math
 import statistics
 from collections.abc import Mapping
@@ -76,6 +77,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     """`list_script_problems` before the current launch."""
     lost_nodes: set[str] = set()
     node_hosts: dict[str, str] = {}
+    host_joins: dict[str, list[tuple[float, str]]] = {}
+    """By node: when it joined from each of its hosts, by time."""
     relayed_ranges: set[tuple[int, int]] = set()
     """Inclusive index ranges of the workers that push through a relay."""
     shards: dict[int, ShardSummary] = {}
@@ -138,6 +141,14 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         steps = [span.first_step for span in self.step_history.generations.values()]
         return min([*steps, self.initial_step or 0])
 
+    def list_hosts(self, node: str, steps: list[int]) -> list[str | None]:
+        """Return the host of `node` in each of `steps`."""
+        joins = self.host_joins.get(node, [])
+        if len(joins) < 2 or not (times := self.step_history.estimate_times(*steps)):
+            return [self.node_hosts.get(node)] * len(steps)
+        change_times = [time for time, _ in joins[1:]]
+        return [joins[bisect.bisect_left(change_times, time)][1] for time in times]
+
     def count_discarded_blocks(self) -> dict[str, int]:
         """Return the counts by reason."""
         counts = {
@@ -186,7 +197,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         """Forget the previous run's outcome, and its processes until they log again."""
         self.count_slow_steps()
         self.earlier_problems = self.list_script_problems()
-        self.ended, self.start_time = None, 0.0
+        self.ended, self.start_time, self.first_generation = None, 0.0, None
         self.discard_notices(self.checkpoint_count)
         for process in self.processes.values():
             process.is_from_earlier_run = True
@@ -298,24 +309,31 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     def _add_control_event(self, header: Header, event: object) -> None:
         match event:
             case control_events.JobStarted():
-                self.add_start(event, header.time)
+                self.add_start(event, header.time, self.get_leader(header.incarnation))
                 if self.generation_count:
                     self.add_incident(header.time, f"{header.node} became the leader")
             case control_events.OutcomeConfirmed():
-                self.add_confirmation(event, header.time)
+                self.add_confirmation(event, header.time, self.get_leader(header.incarnation))
             case control_events.JobEnded():
-                self.add_end(event, header.time)
+                self.add_end(event, header.time, self.get_leader(header.incarnation))
                 if event.saved_step is not None:
                     self.saved_step = max(self.saved_step or 0, event.saved_step)
             case control_events.CheckpointSaved():
                 self.checkpoint_count += 1
+                self.get_leader(header.incarnation).generation = event.generation
                 if event.step >= (self.saved_step or 0):
                     self.saved_step, self.saved_time = event.step, header.time
             case control_events.GenerationStarted():
+                self.add_generation(event, header.time, self.get_leader(header.incarnation))
                 self._add_generation(header, event)
             case control_events.NodeLost():
                 self.lost_nodes.add(event.name)
             case control_events.NodeJoined():
+                if self.node_hosts.get(event.name) != event.node_host:
+                    joins = self.host_joins.setdefault(event.name, [])
+                    if not joins and event.name in self.node_hosts:  # An earlier release's summary.
+                        joins.append((0.0, self.node_hosts[event.name]))
+                    bisect.insort(joins, (header.time, event.node_host))
                 self.node_hosts[event.name] = event.node_host
                 if event.name in self.lost_nodes:
                     self.lost_nodes.remove(event.name)

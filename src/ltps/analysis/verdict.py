@@ -241,8 +241,10 @@ def _find_missing_training(summary: JobSummary) -> str | None:
     last_time = max(
         (span.last_time for span in summary.step_history.generations.values()), default=0
     )
-    outcomes = [item for item in summary.outcomes if item[1] != ExitCode.INVALID_INPUT]
-    for end_time, exit_code in sorted(outcomes)[-2:-1]:
+    outcomes = [
+        item for item in summary.list_launch_outcomes() if item[1] != ExitCode.INVALID_INPUT
+    ]
+    for end_time, exit_code in outcomes[-2:-1]:
         if exit_code == 0 and last_time < end_time:
             return "the last run trained nothing: an earlier run had finished the job"
     sites = {

@@ -1,6 +1,6 @@
 """Promise 4: a saved checkpoint has two durable replicas, and no saved step is lost."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from ltps.analysis.verification.check import PromiseCheck
@@ -10,7 +10,9 @@ from ltps.logs.control_events import (
     CheckpointSaved,
     GenerationStarted,
     JobEnded,
+    NodeJoined,
     PartStored,
+    ShardActivated,
     ShardRestored,
 )
 from ltps.logs.exchange_events import ShardCaptured
@@ -53,6 +55,10 @@ class CheckpointCheck(PromiseCheck):
         self._restored: list[ShardRestored] = []
         self._torn_captures: list[ShardCaptured] = []
         self._saved_steps: dict[ProcessLog, int] = {}
+        self._server_hosts: set[tuple[str, str]] = set()
+        """Each name and host with which a server has joined, and so a distinct process."""
+        self._shard_owners: dict[int, set[str]] = defaultdict(set)
+        """By generation: the servers that have logged that they got a shard."""
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, PartStored):
@@ -68,6 +74,11 @@ class CheckpointCheck(PromiseCheck):
             self._starts.append((event, _Timestamp(log, log.header.time, log.header.monotonic)))
         elif isinstance(event, ShardRestored):
             self._restored.append(event)
+            self._shard_owners[event.generation].add(log.node)
+        elif isinstance(event, ShardActivated):
+            self._shard_owners[event.generation].add(log.node)
+        elif isinstance(event, NodeJoined) and event.name.startswith("server"):
+            self._server_hosts.add((event.name, event.node_host))
         elif isinstance(event, ShardCaptured) and event.published_version != event.step:
             self._torn_captures.append(event)
         elif isinstance(event, JobEnded):
@@ -92,6 +103,16 @@ class CheckpointCheck(PromiseCheck):
                     f"generation {capture.generation}, saved step {capture.step}: shard "
                     f"{capture.shard} holds updates of step {capture.published_version - 1}"
                 )
+
+    def _lacks_server_log(self, generation: int) -> bool:
+        """A replacement has the name of the lost server, so its log can hide the absent one."""
+        logs = self.history.list_logs("server")
+        owners = {log.node for log in logs if generation in log.generations}
+        joined_counts = Counter(name for name, _ in self._server_hosts)
+        return bool(
+            self.history.get_servers(generation) - owners - self._shard_owners[generation]
+            or joined_counts - Counter(log.node for log in logs)
+        )
 
     def _check_replicas(self) -> None:
         server_logs = self.history.list_logs("server")
@@ -120,7 +141,10 @@ class CheckpointCheck(PromiseCheck):
                         if written.monotonic <= timestamp.monotonic:
                             continue
                     node = self._store_nodes.get(store)
-                    if node in incomplete_nodes or (node is None and incomplete_nodes):
+                    if node in incomplete_nodes or (
+                        node is None
+                        and (incomplete_nodes or self._lacks_server_log(saved.generation))
+                    ):
                         unconfirmed_count += 1
                     else:
                         self.add_violation(f"{subject}: acknowledged before store {store} held it")

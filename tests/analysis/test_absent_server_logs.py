@@ -3,13 +3,11 @@
 import shutil
 
 from ltps.exchange.assignment import ExitCode
-from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps
 from tests.support.scripts import STOP_AT_MARKER, wait_for_exit
 
 
-@mark_known_issue("a replacement's log stands in for that of the earlier server")
 def test_replaced_server_causes_no_violation_in_a_new_output_directory(jobs, tmp_path):
     script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
     settings = {"cluster.worker_count": 1, "cluster.shard_count": 3, "transport.encoding": None}

@@ -5,10 +5,8 @@ from ltps.analysis.status import find_current_bias
 from ltps.logs.control_events import JobStarted, NodeJoined, OutcomeConfirmed
 from tests.analysis.editable_log import EditableLog
 from tests.analysis.synthetic_job import summarize_records
-from tests.known_issues.support import mark_known_issue
 
 
-@mark_known_issue("the standby's confirmation counts as a second launch")
 def test_standby_that_leads_after_the_end_is_no_further_run():
     log = EditableLog()
     end_time = (ended := log.find_record("job_ended"))["time"]
@@ -21,7 +19,6 @@ def test_standby_that_leads_after_the_end_is_no_further_run():
     assert [problem for problem in problems if "trained nothing" in problem] == []
 
 
-@mark_known_issue("the last host of a worker counts for all of its steps")
 def test_uniform_loss_names_no_link_after_workers_change_hosts():
     log = EditableLog(step_count=200, get_loss=lambda step: 0.03)
     nodes = [f"server:{index}" for index in range(6)] + [f"worker:{index}" for index in range(12)]
