@@ -12,5 +12,6 @@
 
 **Test.** `test_read_errors_of_logs_lose_no_event` in tests/recovery/test_log_disk_failures.py.
 
-**Open.** A read error of an evaluation's score on the coordinator's host still ends the job, as an independent model tester of this fix found. Taking it for a missing score could
-silently drop the best checkpoint, so no fix was tried. Its expected failure is in tests/known_issues/test_coordinator_hosts.py.
+**The same for a score.** A read error of an evaluation's score on the coordinator's host also ended the job, as an independent model tester of this fix found. Taking it for a missing score could
+silently drop the best checkpoint. During training, it is now a warning and the newest checkpoint is evaluated again; the verdict names a logged score that is better than the best checkpoint's.
+After the last evaluation, that host has no model, as after a write error, and a rerun delivers it. Tests: `test_job_survives_a_read_error_of_a_score` and `test_unreadable_final_score_fails_the_job_until_a_rerun`.

@@ -34,9 +34,10 @@ Since more launches start a branch, one whose grant was interrupted no longer co
 
 A model tester of these fixes found two bugs. The first version ignored every earlier score for a branch's checkpoint, which lost a last evaluation that the stores had missed; the score now carries the branch's index.
 And a returning coordinator whose rerun was refused kept an abandoned model of the run's step, which passed the gate. Its launcher now sets that model and the collected checkpoint aside, although a refused launch otherwise changes none.
+The abandoned `DIR/best` still stayed. It is now removed too, but only if its checkpoint precedes the newest branch: a refused launch restores nothing, so the record's base may be older than a valid best.
 
 **Limits.** The logs of a returning coordinator's host name the abandoned steps, so `ltps verify` reports promise 4, and the launch exits with 6 if the branch has not reached them. The manual says to empty that directory; moving `DIR/logs` does not suffice, since the host sends its own logs again.
-A launch without `--resume` starts no branch if, after a reboot, it has every store that its backup records: that equals an ordinary relaunch. A store that joined after the backup can then still outrank it.
+A launch without `--resume` starts no branch if, after a reboot, it has every store that its backup records: that equals an ordinary relaunch. A store that joined after the backup can then still outrank it; that case has an expected failure too.
 
 **Open.** A launch without `--resume` that misses a server starts no branch, since a newer checkpoint that arrives late must still be restored (promise 4). [Stopping that launch](bug-resume-below-the-saved-step.md) was tried and undone.
 tests/known_issues/test_abandoned_histories.py.

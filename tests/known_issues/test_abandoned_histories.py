@@ -11,3 +11,12 @@ def test_returning_host_does_not_replace_the_steps_that_followed_a_backup(jobs):
     hosts.restore_backup()
     assert hosts.run_hosts("ab", 4, increment=100) == 202
     assert hosts.run_hosts("abc", 8) == 206
+
+
+@mark_known_issue("a backup of all stores equals an ordinary relaunch", strict=False)
+def test_host_that_joined_after_a_backup_does_not_replace_the_steps_that_followed_it(jobs):
+    hosts = BackupHosts(jobs, "abc")
+    hosts.run_hosts("abd", 6)
+    hosts.restore_backup()
+    assert hosts.run_hosts("abc", 4, increment=100) == 202
+    assert hosts.run_hosts("abd", 8) == 206

@@ -106,6 +106,18 @@ def test_returning_coordinator_sets_its_abandoned_model_aside_in_a_refused_rerun
     assert load_file(jobs.directory / "a/abandoned-model.safetensors")["counts"].item() == 4
 
 
+def test_returning_coordinator_removes_its_abandoned_best_checkpoint_in_a_refused_rerun(jobs):
+    hosts = BackupHosts(jobs, "bc", BEST_SCORE)
+    hosts.run_hosts("abc", 4)
+    hosts.restore_backup()
+    hosts.run_hosts("bc", 4, "--resume", increment=100)
+    for names in "abc", "bac":
+        for host in hosts.start_hosts(names, 4):
+            wait_for_exit(host, 180, ExitCode.INVALID_INPUT)
+    assert not (jobs.directory / "a/best").exists()
+    assert load_file(jobs.directory / "b/best/model.safetensors")["counts"].item() == 2
+
+
 def test_export_of_diverged_branches_is_refused_or_has_the_delivered_model(jobs):
     hosts = BackupHosts(jobs, "ab")
     hosts.clear_witnesses()

@@ -1,7 +1,10 @@
 """A failure of the logs' disk must cost neither older events nor time."""
 
+from safetensors.numpy import load_file
+
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
+from tests.recovery.test_standby_failures import BEST_WEIGHT
 from tests.support.scripts import SINGLE_WORKER, STOP_AT_MARKER, wait_for_exit, wait_while_running
 
 
@@ -97,3 +100,55 @@ def test_job_finishes_although_the_log_disk_of_a_worker_stalls(jobs, tmp_path):
     assert job.load_model()["weight"].min() > 5
     path.unlink()
     wait_for_exit(host, 60)
+
+
+SCORE_READ_ERROR = """
+import errno, os, pathlib
+
+def read_with_fault(path, read_bytes=pathlib.Path.read_bytes):
+    if path.parent.name == "evaluation" and path.exists():
+        if not os.path.exists(os.environ["FAULT_PATH"]):
+            os.mkdir(os.environ["FAULT_PATH"])
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+    return read_bytes(path)
+
+pathlib.Path.read_bytes = read_with_fault
+"""
+
+
+def test_job_survives_a_read_error_of_a_score(jobs, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SCORE_READ_ERROR)
+    (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
+    settings = {"cluster.worker_count": 1, "job.evaluation_script": "evaluate.py"}
+    settings |= BEST_WEIGHT | {"checkpoint.interval_s": 1}
+    script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
+    environment = {"PYTHONPATH": str(tmp_path), "FAULT_PATH": str(path := tmp_path / "fault")}
+    job = jobs.start_job(jobs.write_job(script, settings), environment=environment)
+    wait_while_running(job, path.exists)
+    (jobs.directory / "finish").touch()
+    wait_for_exit(job, 60)
+
+
+SCORE_READ_ERRORS = """
+import errno, os, pathlib
+
+def read_with_fault(path, read_bytes=pathlib.Path.read_bytes):
+    if path.parent.name == "evaluation" and path.exists():
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    return read_bytes(path)
+
+pathlib.Path.read_bytes = read_with_fault
+"""
+
+
+def test_unreadable_final_score_fails_the_job_until_a_rerun(jobs, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SCORE_READ_ERRORS)
+    (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
+    settings = {"job.step_count": 5, "job.evaluation_script": "evaluate.py"}
+    job_file = jobs.write_job(create_script(), SINGLE_WORKER | BEST_WEIGHT | settings)
+    job = jobs.start_job(job_file, environment={"PYTHONPATH": str(tmp_path)})
+    job.wait_for_exit(ExitCode.FAILED)
+    assert "error: cannot read the score" in job.read_output()
+    assert not (job.output_directory / "model.safetensors").exists()
+    job = jobs.run_job(job_file)
+    assert load_file(job.output_directory / "best/model.safetensors")["weight"].min() == 5

@@ -40,6 +40,10 @@ from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME, read_trace, upda
 from ltps.link.transport.event_loop import EventLoop
 
 
+class ScoreReadError(Exception):
+    """An evaluation has succeeded, but its score file is unreadable."""
+
+
 class BestDirectory:
     def __init__(
         self, launch: Launch, loop: EventLoop, client: CoordinatorClient, evaluation_directory: Path
@@ -74,9 +78,12 @@ class BestDirectory:
         self._is_score_outdated = self._is_branch_unchecked = False
 
     def follow_record(self) -> None:
-        if self._is_evaluated_step_unknown and (score := read_score(self._evaluation_directory)):
-            self._is_evaluated_step_unknown = False
-            self._pin_checkpoints(score.step, score.step + 1)
+        with contextlib.suppress(CorruptDataError, OSError):  # The next call reads it again.
+            if self._is_evaluated_step_unknown and (
+                score := read_score(self._evaluation_directory)
+            ):
+                self._is_evaluated_step_unknown = False
+                self._pin_checkpoints(score.step, score.step + 1)
         if self._is_branch_unchecked:
             self._remove_abandoned_copy()
         if not self._is_enabled or (change := self._client.best_change) is self._change:
@@ -123,7 +130,7 @@ class BestDirectory:
 
     def end_rescoring(self, is_complete: bool) -> None:
         self._is_evaluated_step_unknown = False
-        if is_complete and (score := read_score(self._evaluation_directory)):
+        if is_complete and (score := self._read_evaluated_score()):
             is_first = self.get_outdated_step() == score.step  # Another host may have been faster.
             self._rescored_step = score.step
             self._loop.call_soon(lambda _: self._client.replace_best_score(score))
@@ -145,7 +152,7 @@ class BestDirectory:
             return
         self._is_evaluated_step_unknown = False
         self.follow_record()
-        if is_complete and (score := read_score(self._evaluation_directory)):
+        if is_complete and (score := self._read_evaluated_score()):
             if has_job_ended or score.improves_on(self._reported_score, self._config):
                 self._report_score(score, None)
             if has_job_ended and score.improves_on(self.score, self._config):
@@ -189,6 +196,22 @@ class BestDirectory:
         if not model_path.exists():
             export_checkpoint(checkpoint, model_path, missed)
         shutil.rmtree(self._download_path, ignore_errors=True)
+
+    def remove_copy_of_other_branch(self, record: GenerationRecord) -> None:
+        """Unlike `follow_record`, it is safe in a refused launch, whose `record.base` is old."""
+        if self._is_branch_unchecked and any(
+            record.may_be_of_other_branch(item.checkpoint_id)
+            for item in _list_manifests(self._path)
+        ):
+            self._remove_abandoned_copy()
+
+    def _read_evaluated_score(self) -> Score | None:
+        try:
+            return read_score(self._evaluation_directory)
+        except (CorruptDataError, OSError) as error:
+            self._pin_checkpoints(0, 0)
+            reason = f"cannot read the score in {self._evaluation_directory}: {error}"
+            raise ScoreReadError(reason) from error
 
     def _remove_abandoned_copy(self) -> None:
         """Remove an earlier launch's best checkpoint if the run has resumed without it."""

@@ -1,13 +1,14 @@
 """Runs `job.evaluation_script` on a coordinator's host, for one checkpoint at a time."""
 
 import signal
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
 from ltps.checkpoint.format import CheckpointError
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.launcher.best_checkpoint import BestDirectory
+from ltps.launcher.best_checkpoint import BestDirectory, ScoreReadError
 from ltps.launcher.host_disk import HostDisk
 from ltps.launcher.launch import Launch
 from ltps.launcher.log_service import LogService
@@ -112,12 +113,12 @@ class EvaluationRunner:
     def handle_exit(self, process: Process, outcome: Outcome, has_job_ended: bool) -> None:
         if self._disk.error:
             return
-        submit_task = self._disk.tasks.submit_task
-        if (
-            has_job_ended
-            and outcome.exit_code == SCORE_WRITE_EXIT_CODE
-            and process.spec.exported_step
-        ):
+        is_final = has_job_ended and bool(process.spec.exported_step)
+
+        def submit_task(process_score: Callable[[], None]) -> None:
+            self._disk.tasks.submit_task(partial(self._handle_score, process_score, is_final))
+
+        if is_final and outcome.exit_code == SCORE_WRITE_EXIT_CODE:
             self.disk_failure = Outcome(ExitCode.FAILED, outcome.reason)
         if self._is_rescoring:
             self._is_rescoring = False
@@ -136,6 +137,16 @@ class EvaluationRunner:
             self.failure = describe_signal(self._signals[0]) if process.was_stopped else outcome
         elif outcome.exit_code and not has_job_ended:
             print_error(f"warning: {outcome.reason}")
+
+    def _handle_score(self, process_score: Callable[[], None], is_final: bool) -> None:
+        try:
+            process_score()
+        except ScoreReadError as error:
+            if is_final:
+                self.disk_failure = Outcome(ExitCode.FAILED, str(error))
+            else:
+                print_error(f"warning: {error}")
+                self._evaluated_step = None  # The newest checkpoint is evaluated again.
 
     def _is_running(self) -> bool:
         return self._supervisor.has_processes("evaluation")

@@ -57,6 +57,7 @@ class RunFollower:
                 and (record := self._best.poll_record())
             ):
                 self._collected.check_branch(record)
+                self._best.remove_copy_of_other_branch(record)
         if self._results and self.may_change_results(outcome):
             if self._results.is_preserved:
                 self._start_monitor()
