@@ -8,7 +8,7 @@
 
 **Fix.** A process reports its outcome first. The launcher kills one that has not exited 3 failure timeouts later, and writes its buffered lines itself.
 At the job's end it does not wait for a worker that survives SIGKILL in a disk wait. That first held only for a worker with an outcome; an independent model tester
-of the fix showed it with `fsfreeze` and a killed worker, and that script, not a test, confirms the repair.
+of the fix showed it with `fsfreeze` and a killed worker. tests/launcher/test_unkillable_workers.py checks the repair on the supervisor alone.
 
 **Cost.** None without the fault. The faulty host's launcher still exits only when its disk returns, and the verdict reports the missing lines.
 
