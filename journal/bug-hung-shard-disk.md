@@ -16,6 +16,8 @@ with four hosts, a disk that stayed hung and one lost host, as another showed. D
 A silent disk now loses its vote only if three voters remain, and regains it when it replies.
 
 **Cost.** A single `fsync` that takes longer than that, 100 s by default, moves the shard, or at the end repeats one checkpoint interval.
-A stop signal during the hang still keeps only the previous checkpoint, and says so.
 
-**Tests.** `test_only_shard_leaves_a_hung_disk` and `test_last_steps_are_computed_again_without_a_hung_disk` in tests/recovery/test_replica_hosts.py.
+**A stop signal during the hang** saved nothing, as another model tester found: a stopping job neither looked for hung disks nor moved shards. It now does both while a shard is on a hung disk.
+The stop still takes until the hang is detected, so a scheduler with a shorter grace period keeps only the previous checkpoint. So does a stop after the last step, which would need a rollback.
+
+**Tests.** `test_only_shard_leaves_a_hung_disk`, `test_stop_signal_saves_the_shard_of_a_hung_disk_on_another_server` and `test_last_steps_are_computed_again_without_a_hung_disk` in tests/recovery/test_replica_hosts.py.

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from tests.launcher.scripts import create_script
 from tests.recovery.support import (
     EXACT,
     assert_no_saved_step_lost,
@@ -17,6 +18,7 @@ from tests.recovery.support import (
     wait_for_placement,
     write_job,
 )
+from tests.support.scripts import STOP_AT_MARKER
 
 
 @pytest.mark.parametrize(
@@ -47,6 +49,19 @@ def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jo
     assert job.read_events("node_lost") == [lost]
     assert len(job.read_events("generation_started")) == 1
     assert_no_saved_step_lost(job)
+
+
+def test_job_finishes_although_a_worker_never_regains_the_path_to_a_server(jobs):
+    script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
+    settings = {"cluster.worker_count": 2, "cluster.shard_count": 2, "transport.host_relay": False}
+    job = jobs.start_job(jobs.write_job(script, settings | {"cluster.stall_timeout_s": 120}))
+    job.wait_for_step(5)
+    set_faults(jobs, job, [{"source": "server:1", "destination": "worker:1", "drop": 1.0}])
+    job.wait_for_event("node_lost", name="worker:1")
+    (jobs.directory / "finish").touch()
+    job.wait_for_exit()
+    assert job.read_events("generation_started")[-1]["shard_servers"] == [0, 0]
+    assert job.load_model()["weight"].min() >= 5
 
 
 def test_workers_replace_a_relay_without_a_path_to_its_server(jobs):

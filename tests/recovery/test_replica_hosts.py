@@ -105,6 +105,22 @@ def test_only_shard_leaves_a_hung_disk(jobs):
     assert_states_match_reference(job, shard_count=1)
 
 
+def test_stop_signal_saves_the_shard_of_a_hung_disk_on_another_server(jobs):
+    settings = {"cluster.shard_count": 1, "cluster.stall_timeout_s": 90}
+    hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)
+    job = hosts.start_training()
+    owner = job.read_events("step_closed", hop="shard")[-1]["node"]
+    (path := hosts.get_fault_path(hosts.get_server_host(owner), "hang")).touch()
+    step = wait_for_next_event(job, "step_closed", hop="shard")["step"]
+    job.wait_for_step(step + 5)
+    job.process.terminate()
+    ended = job.wait_for_event("job_ended")
+    path.unlink()
+    job.wait_for_exit(ExitCode.TERMINATED)
+    assert ended["saved_step"] > step and "no further checkpoint" not in ended["reason"]
+    assert_states_match_reference(job, shard_count=1)
+
+
 def test_disk_that_stays_hung_has_no_vote(jobs):
     hosts = StorageHosts(jobs, dict.fromkeys("abcd", 1), {"cluster.stall_timeout_s": 60})
     job = hosts.start_training()

@@ -35,6 +35,10 @@ class MetadataPendingError(RecoveryBlockedError):
     """A write to the metadata store has to succeed first. Unless it fails, that takes a moment."""
 
 
+class InitialValuesPendingError(RecoveryBlockedError):
+    """No checkpoint exists, so the generation needs the initial values of worker 0."""
+
+
 def format_names(names: Iterable[str]) -> str:
     unique = list(dict.fromkeys(names))
     omitted_count = len(unique) - _MAX_LISTED_COUNT

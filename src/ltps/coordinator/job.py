@@ -20,7 +20,12 @@ from ltps.coordinator.checkpoint_locator import CheckpointLocator
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.drains import DrainTracker
-from ltps.coordinator.errors import JobError, MetadataPendingError, RecoveryBlockedError
+from ltps.coordinator.errors import (
+    InitialValuesPendingError,
+    JobError,
+    MetadataPendingError,
+    RecoveryBlockedError,
+)
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.hung_disks import handle_hung_disks, select_voters
 from ltps.coordinator.leadership import Leadership
@@ -31,6 +36,7 @@ from ltps.coordinator.run_admission import RunAdmission
 from ltps.coordinator.script_requests import ScriptRequests
 from ltps.coordinator.shutdown import Shutdown
 from ltps.coordinator.slow_servers import SlowServerDetector
+from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
 from ltps.coordinator.warm_start import WarmStartCheck
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, PeerId
@@ -71,6 +77,8 @@ class JobController:
         self._placement: PlacementController | None = None
         self._drains = DrainTracker(cluster)
         self._slow_servers = SlowServerDetector(cluster)
+        self._first_partition = UnreadPartitionMonitor(cluster)
+        """Has another host start worker 0 while a recovery waits for its initial values."""
         self._previous_workers: PeerList = {}
         self._recovery_reason: str | None = None
         self._blocker: Outcome | None = None
@@ -282,9 +290,13 @@ class JobController:
         failure = self._generation.find_failure() if self._generation else None
         if self._generation and not (failure or self._stop):
             failure = self._generation.find_worker_failure()
-            failure = failure or handle_hung_disks(self.cluster, self._generation)
             if self._checkpoints and self._checkpoints.has_saved_final_step():
                 failure = failure or self._generation.find_returned_scripts()
+                if self._generation.list_missing_scripts():
+                    self.cluster.connectivity.needs_all_workers = True
+        if self._generation and not failure:
+            hang = handle_hung_disks(self.cluster, self._generation)
+            failure = None if self._stop else hang
         failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)
         if self._generation is None or failure:
             self._replace_generation(failure)
@@ -295,7 +307,10 @@ class JobController:
         generation, checkpoints, placement = self._generation, self._checkpoints, self._placement
         if not (generation and checkpoints and placement):
             return
-        is_ending = bool(self._stop) or generation.get_final_step() is not None
+        # The checkpoint of a stop request first needs the handovers from a hung disk.
+        has_hung_shard = any(m.has_hung_store and m.exclusion for m in generation.shard_servers)
+        is_ending = bool(self._stop and not has_hung_shard)
+        is_ending |= generation.get_final_step() is not None
         if self._stop:
             self._drains.cancel_drains()
         if not failure:
@@ -335,6 +350,7 @@ class JobController:
         self._generation, self._attempt = generation, None
         self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
         self._placement = PlacementController(self.cluster, generation, self.term)
+        self._first_partition = UnreadPartitionMonitor(self.cluster)
         self._failed_attempt_count = 0
 
     def _run_generation(
@@ -390,6 +406,9 @@ class JobController:
         except RecoveryBlockedError as error:
             if self._leadership.error or not isinstance(error, MetadataPendingError):
                 self._handle_blocker(error.outcome)
+            if isinstance(error, InitialValuesPendingError):
+                indexes = {member.peer.index for member in self._membership.get_members("worker")}
+                self._first_partition.check_partitions(list({0} - indexes), is_blocked=True)
 
     def _record_rollback(self, generation: RunningGeneration) -> None:
         base = self._catalog.record.base if self._catalog.record else None

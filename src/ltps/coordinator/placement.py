@@ -21,6 +21,8 @@ class Connectivity:
         """The responsive servers, without a greedy vertex cover of the failed paths."""
         self.replica_servers: list[Member] = []
         """Those, and if they are on one host, the others that have no failed path to them."""
+        self.needs_all_workers = False
+        """Set for the final script code, which no other worker can run: servers leave instead."""
         self._membership = membership
         self._clock = clock
         self._failed_paths: list[tuple[Member, Member]] = []
@@ -55,7 +57,8 @@ class Connectivity:
         ]
         if not self._failed_paths:
             self._healthy_time = self._clock.now
-        excluded = _cover_paths(self._failed_paths, generation) if self.is_settled else []
+        paths = self._failed_paths if self.is_settled else []
+        excluded = _cover_paths(paths, generation, self.needs_all_workers)
         usable = [member for member in servers if member not in excluded]
         replica_servers = self._add_replica_servers(usable, servers)
         if not usable or len(replica_servers) < REPLICA_COUNT:
@@ -130,7 +133,9 @@ def place_shards(
     return [placement[shard] for shard in range(shard_count)]
 
 
-def _cover_paths(paths: list[tuple[Member, Member]], generation: int) -> list[Member]:
+def _cover_paths(
+    paths: list[tuple[Member, Member]], generation: int, needs_all_workers: bool
+) -> list[Member]:
     """Return members whose removal leaves no failed path; of equals, those that host no shard."""
     neighbors: dict[Member, set[Member]] = {}
     for source, server in paths:
@@ -139,7 +144,8 @@ def _cover_paths(paths: list[tuple[Member, Member]], generation: int) -> list[Me
 
     def get_priority(member: Member) -> tuple[int, bool, bool, int]:
         is_worker = member.peer.role == "worker"
-        return len(neighbors[member]), is_worker, member.generation != generation, member.peer.index
+        path_count = 0 if is_worker and needs_all_workers else len(neighbors[member])
+        return path_count, is_worker, member.generation != generation, member.peer.index
 
     cover = []
     while any(neighbors.values()):

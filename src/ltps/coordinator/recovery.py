@@ -15,7 +15,12 @@ from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.cold_start import StoreCheck, check_stores
-from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
+from ltps.coordinator.errors import (
+    InitialValuesPendingError,
+    JobError,
+    RecoveryBlockedError,
+    format_names,
+)
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement import place_shards, select_servers
@@ -56,6 +61,7 @@ class RecoveryAttempt:
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
         self._find_replicas()
+        self._check_first_worker(cluster.get_ready_workers(cluster.connectivity.usable_servers)[0])
         if self._store_check.needs_branch:
             self._catalog.start_branch()
         self._record = self._catalog.request_grant(self._servers)
@@ -155,6 +161,12 @@ class RecoveryAttempt:
             raise JobError(ExitCode.CHECKPOINT_LOST, reason)
         return replicas
 
+    def _check_first_worker(self, worker: Member) -> None:
+        """A script may load pretrained values on worker 0 alone, so no other can supply them."""
+        if worker.peer.index and self._catalog.manifest is None and self._cluster.has_scripts:
+            reason = "waiting for worker:0 to declare the model, since it has the initial values"
+            raise InitialValuesPendingError(reason)
+
     def _check_saved_step(self, restored_step: int) -> None:
         """Raise if the logs or a running process know of a later saved step than the stores."""
         members = self._cluster.membership.members.values()
@@ -190,6 +202,7 @@ class RecoveryAttempt:
         self._shard_servers = place_shards(hosts, shard_count, replicas)
         self._restoring = hosts + self._spare_servers
         worker = self._get_workers()[0]
+        self._check_first_worker(worker)
         if manifest is None:
             self._participants.append(worker)
         self._record = self._catalog.complete_grant(self._record, self._servers)
