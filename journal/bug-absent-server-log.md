@@ -12,3 +12,6 @@ or more hosts have joined under a server's name than it has logs. Closed steps a
 **Cost.** None. A store that any log names is checked as before.
 
 **Test.** tests/analysis/test_absent_server_logs.py.
+
+**The same for promise 1**, found by an independent model tester of the operator's tools. Without the log of a generation's coordinator, nothing named its servers, so the chunks of an absent server's log counted as lost.
+The totals of such a generation are now reported as not comparable. The same file has its test.

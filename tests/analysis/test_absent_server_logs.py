@@ -3,6 +3,7 @@
 import shutil
 
 from ltps.exchange.assignment import ExitCode
+from tests.analysis.editable_log import EditableLog
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps
 from tests.support.scripts import STOP_AT_MARKER, wait_for_exit
@@ -29,3 +30,10 @@ def test_replaced_server_causes_no_violation_in_a_new_output_directory(jobs, tmp
     for host in hosts:
         wait_for_exit(host, 120)
     run_ltps("verify", hosts[0].output_directory)
+
+
+def test_lost_host_of_the_coordinator_and_a_server_causes_no_violation_of_promise_1():
+    log = EditableLog()
+    log.omit_event(log.find_record("generation_started"))  # A later leader has the settings.
+    log.records = [item for item in log.records if item["node"] != "server:0"]
+    assert log.verify_promises().promises[0].violations == []

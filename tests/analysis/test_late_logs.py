@@ -66,3 +66,10 @@ def test_late_outcome_of_an_earlier_launch_is_not_shown(saved_step):
     events = [started, CheckpointSaved(1, saved_step, 0.1, {}), JobEnded(0, "finished", saved_step)]
     log.add_process("coordinator:1", *events, OutcomeConfirmed(0, "finished", saved_step))
     assert summarize_records(log.records).ended is None
+
+
+def test_outcome_is_shown_after_the_clock_of_the_only_leader_was_set_back():
+    log = EditableLog()
+    log.find_record("job_started")["time"] += 3600
+    log.find_record("job_ended").update(exit_code=1, saved_step=None)
+    assert summarize_records(log.records).ended.exit_code == 1

@@ -244,6 +244,21 @@ def test_servers_wait_for_a_collector_that_is_paused_after_the_final_checkpoint(
     np.testing.assert_array_equal(collector.load_model()["weight"], 10)
 
 
+def test_final_download_waits_for_servers_that_are_unresponsive(jobs):
+    _, collector, cluster = start_job_with_interrupted_download(
+        jobs, "os.kill(os.getpid(), signal.SIGSTOP)"
+    )
+    process = psutil.Process(collector.process.pid)
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    cluster.signal_host(signal.SIGSTOP)
+    time.sleep(2 * FAILURE_TIMEOUT_S)  # After the job's end, no event shows a lost server.
+    process.resume()
+    time.sleep(4 * FAILURE_TIMEOUT_S)
+    cluster.signal_host(signal.SIGCONT)
+    wait_for_exits([collector, cluster])
+    np.testing.assert_array_equal(collector.load_model()["weight"], 10)
+
+
 def test_host_without_servers_reports_its_scripts_to_a_collector_that_restarts(jobs):
     job_file, collector, cluster = start_job_with_interrupted_download(
         jobs, "os.killpg(os.getpid(), signal.SIGKILL)", worker_count=1

@@ -116,6 +116,18 @@ def test_corrected_evaluation_script_scores_the_best_checkpoint_again(
     run_ltps("report", job.output_directory, "--check")  # Step 3 has only an earlier score.
 
 
+def test_resume_with_other_arguments_scores_the_best_checkpoint_again(jobs, tmp_path):
+    source = EVALUATION_SCRIPT.format(failing_step=-1, score="int(sys.argv[1]) + checkpoint.step")
+    (tmp_path / "evaluate.py").write_text(f"import sys{source}")
+    settings = SINGLE_WORKER | BEST_SCORE | {"job.evaluation_script": "evaluate.py"}
+    job_file = jobs.write_job(create_script(), settings)
+    jobs.run_job(job_file, overrides={"job.step_count": 2, "job.arguments": ["100"]})
+    overrides = {"job.step_count": 4, "job.arguments": ["10"]}
+    (job := jobs.start_job(job_file, "--resume", overrides=overrides)).wait_for_exit()
+    assert read_score(job.output_directory / "best") == Score(4, {"score": 14})
+    run_ltps("report", job.output_directory, "--check")
+
+
 @pytest.mark.parametrize("is_validated", [True, False])
 def test_evaluation_without_the_metric_replaces_only_its_own_score(jobs, tmp_path, is_validated):
     epilogue = "trainer.average_metrics({'score': 9.0 * (model.weight.max().item() == 2)})"

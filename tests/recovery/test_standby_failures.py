@@ -140,6 +140,23 @@ def test_job_finishes_although_a_standby_cannot_write_its_score(jobs, etcd, sett
     assert (standby.output_directory / "model.safetensors").exists() == (exit_code == 0)
 
 
+def test_standby_with_another_evaluation_script_or_threshold_is_refused(jobs, etcd):
+    (jobs.directory / "evaluate.py").write_text(EVALUATION_SCRIPT)
+    (other_path := jobs.directory / "other.py").write_text(f"{EVALUATION_SCRIPT}print()")
+    job_file = write_job(jobs, etcd, BEST_WEIGHT | {"job.evaluation_script": "evaluate.py"})
+    overrides = {"job.evaluation_script": str(other_path)}
+    leader, standby = start_coordinators(jobs, job_file, overrides=overrides)
+    wait_for_exit(standby, 120, ExitCode.INVALID_INPUT)
+    assert "job.evaluation_script differs" in standby.read_output()
+    overrides = {"checkpoint.best_threshold": 1e9}
+    standby = jobs.start_node(job_file, "standby", run_coordinator=True, overrides=overrides)
+    wait_for_exit(standby, 120, ExitCode.INVALID_INPUT)
+    assert "best_threshold differs" in standby.read_output()
+    leader.wait_for_step(2)
+    (jobs.directory / "finish").touch()
+    leader.wait_for_exit()
+
+
 def test_job_fails_if_the_disk_of_its_only_coordinator_hangs_and_a_rerun_exports(jobs, etcd):
     job_file = write_job(jobs, etcd, {"cluster.stall_timeout_s": 20})
     options = {"run_coordinator": True, "environment": create_disk_faults(jobs)}

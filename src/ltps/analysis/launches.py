@@ -97,6 +97,7 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
 
         Only the current launch can have saved a step after the one from which it started.
         """
+        time = max(time, leader.start_time)  # Its own clock may have been set back.
         if self.first_generation is None or (self.ended and not self.ended.is_provisional):
             return time
         generation, first_step = self.first_generation
@@ -126,8 +127,8 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
 
     def add_confirmation(self, event: OutcomeConfirmed, time: float, leader: LeaderSummary) -> None:
         """A standby may repeat it, or log it for a lost leader whose last events are missing."""
-        if self.ended:
-            time = self._correct_time(time, leader.saved_step or event.model_step, leader)
+        saved_step = (leader.saved_step or event.model_step) if self.ended else None
+        time = self._correct_time(time, saved_step, leader)
         if not leader.has_ended_job:
             leader.inherited_outcome_time = time
         is_current = self.before_launch is not None and time >= self.before_launch[1]

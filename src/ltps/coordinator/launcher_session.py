@@ -54,6 +54,8 @@ class _CheckpointDownload:
     attempt_count: int = 0
     failure_time: float | None = None
     """Set between a failed attempt and its retry."""
+    outage_time: float | None = None
+    """Since when a part has had no replica on a responsive server."""
     queued_parts: list[PartLocation] = field(default_factory=list)
     active_parts: dict[str, Download] = field(default_factory=dict)
 
@@ -217,7 +219,7 @@ class CoordinatorClient(SessionNode):
                     self._fail_attempt(f"no running store has the saved step {saved_step}")
                 elif message.manifest is None:
                     self._finish_download(None, None)
-                else:
+                elif not self._wait_for_replicas(message.locations):
                     self._downloads[0].queued_parts = list(message.locations)
                     self._download_parts(message.manifest)
 
@@ -243,10 +245,27 @@ class CoordinatorClient(SessionNode):
         ):
             self._finish_download(None, "the job has ended and no coordinator answers")
 
+    def _is_collecting_model(self) -> bool:
+        outcome = self.job_outcome
+        return bool(self._is_collector and outcome and outcome.exit_code in EXPORTING_EXIT_CODES)
+
+    def _wait_for_replicas(self, locations: list[PartLocation]) -> bool:
+        """Return True if the final checkpoint is to be located again, at the cost of no attempt."""
+        download, now = self._downloads[0], self._clock.now
+        is_final = download.step is None and self._is_collecting_model()
+        if not is_final or all(location.replicas for location in locations):
+            download.outage_time = None
+            return False
+        download.outage_time = download.outage_time or now
+        if now - download.outage_time > self._get_leader_timeout():
+            return False
+        download.attempt_count -= 1
+        download.failure_time = now
+        return True
+
     def _get_leader_timeout(self) -> float:
         """Return how long a download waits for a leader. The servers stay as long for a model."""
-        outcome = self.job_outcome
-        if self._is_collector and outcome and outcome.exit_code in EXPORTING_EXIT_CODES:
+        if self._is_collecting_model():
             return self._context.config.cluster.stall_timeout_s
         return 3 * self._clock.failure_timeout_s
 

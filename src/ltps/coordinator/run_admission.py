@@ -11,6 +11,7 @@ from ltps.control.run_identity import HostDescription, HostRun, RunIdentity
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import JobError, format_names
 from ltps.coordinator.member import Member
+from ltps.coordinator.run_request import EVALUATION_KEY, SELECTION_KEY
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import PeerId
 
@@ -210,6 +211,13 @@ class RunAdmission:
             return _create_refusal(registration, problem)
         if not is_known and (problem := self._describe_other_directory(host)):
             return _create_refusal(registration, problem)
+        keys = {EVALUATION_KEY, SELECTION_KEY}.intersection(self._host.list_different_inputs(host))
+        if keys and host.coordinator_index is not None:
+            reason = (
+                f"{min(keys)} differs between host {registration.slot.host_id} and "
+                f"coordinator:{self._index}, so they would select different models"
+            )
+            return Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
         if host.has_restart and identity.history_id and identity.restart_id is None:
             reason = (
                 f"--restart is set on host {registration.slot.host_id}, but the running job was "

@@ -13,6 +13,10 @@ WARM_START_KEY = "the model at the path of the warm start"
 WARM_START_CONTENT_KEY = "the step or the content of the warm start"
 DATA_KEYS = (*JOB_KEYS, WARM_START_KEY, WARM_START_CONTENT_KEY)
 """The inputs besides the digests of the script and its modules."""
+EVALUATION_KEY = "job.evaluation_script"
+"""An input only with `checkpoint.best_metric`. The keys of its modules start with it."""
+SELECTION_KEY = "checkpoint.best_metric, best_mode or best_threshold"
+"""Of a host's input digests. It is no input of the run, so a later launch may change it."""
 
 
 class RunRequest(msgspec.Struct, frozen=True):

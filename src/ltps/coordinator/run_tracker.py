@@ -21,6 +21,7 @@ from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.run_request import (
     DATA_KEYS,
+    EVALUATION_KEY,
     WARM_START_CONTENT_KEY,
     WARM_START_KEY,
     WARM_START_PATH_KEYS,
@@ -125,7 +126,8 @@ class RunTracker:
                         self.repeated_step = manifest.checkpoint_id.step
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
-            if any(key.startswith("job.evaluation_script") for key in changed_keys):
+            has_new_arguments = "job.arguments" in changed_keys and EVALUATION_KEY in inputs
+            if has_new_arguments or any(key.startswith(EVALUATION_KEY) for key in changed_keys):
                 self._mark_score_outdated(run.best)
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):

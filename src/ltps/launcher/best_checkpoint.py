@@ -18,7 +18,7 @@ from ltps.checkpoint.export import (
     find_newest_local_checkpoint,
 )
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import CheckpointError, CorruptDataError, Manifest
+from ltps.checkpoint.format import CheckpointError, CorruptDataError, Manifest, compute_checksum
 from ltps.checkpoint.records import GenerationRecord, RunEnding, RunRecord, format_branch_id
 from ltps.checkpoint.score import (
     BEST_DIRECTORY_NAME,
@@ -62,6 +62,9 @@ class BestDirectory:
         self._trace_directory = launch.output_directory / COORDINATOR_DIRECTORY_NAME
         sources = launch.evaluation_sources
         self._digests = sources.compute_digests() if sources else {}
+        if sources:  # They are the evaluation script's `sys.argv` too.
+            arguments = ascii(launch.connection.config.job.arguments).encode()
+            self._digests = self._digests | {"job.arguments": compute_checksum([arguments])}
         self.score = self._read_score() if self._is_enabled else None
         self._is_score_outdated = bool(self.score) and self._has_score_of_another_script()
         self._rescored_step: int | None = None

@@ -159,6 +159,9 @@ class HostLauncher:
     def _start_additional_worker(self, partition: int) -> None:
         if (index := next(self._unused_worker_indexes, None)) is None:
             return
+        if index - self._launch.worker_count >= self._launch.count_spare_ports():
+            print_error(f"warning: --port-range has no port for a worker of partition {partition}")
+            return
         print_error(f"warning: starting one more worker, since partition {partition} is unread")
         site = self._launch.connection.site
         directory = str(self._launch.host_directory.path / f"worker-{index}")

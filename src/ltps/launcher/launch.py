@@ -1,5 +1,6 @@
 """What a launcher runs on its host."""
 
+import math
 import socket
 from collections import Counter
 from dataclasses import dataclass, field
@@ -60,6 +61,16 @@ class Launch:
     def max_worker_count(self) -> int:
         """Includes the workers that replace those of hosts that have left."""
         return self.worker_count * (1 if self.is_whole_cluster else 2)
+
+    def count_spare_ports(self) -> float:
+        """Return how many ports of `--port-range` no process of this host needs."""
+        connection, address = self.connection, self.coordinator_address
+        if 0 in connection.ports:
+            return math.inf
+        used_count = 1 + self.worker_count + self.server_count + len(self.relay_listeners)
+        if address:
+            used_count += (address[1] in connection.ports) + bool(self.evaluation_sources)
+        return len(connection.ports) - used_count
 
     def get_line_buffer(self, spec: ProcessSpec) -> LineBuffer:
         return self._line_buffers[spec.role, spec.local_index]

@@ -14,7 +14,7 @@ from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME
-from ltps.coordinator.run_request import JOB_KEYS, RunRequest
+from ltps.coordinator.run_request import JOB_KEYS, SELECTION_KEY, RunRequest
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.run_trace import (
@@ -59,7 +59,10 @@ def complete_run_request(
 
 def compute_input_digests(config: JobConfig, inputs: dict[str, Any]) -> dict[str, str]:
     """Return digests of the job's keys and of `inputs`, with one for a script and its modules."""
-    groups: dict[str, list[Any]] = {}
+    section = config.checkpoint
+    groups: dict[str, list[Any]] = {
+        SELECTION_KEY: [section.best_metric, section.best_mode, section.best_threshold]
+    }
     for key, value in sorted((_select_inputs(config.job.model_dump(mode="json")) | inputs).items()):
         if value is not None:
             groups.setdefault(key.partition("'s module")[0], []).append(value)

@@ -247,6 +247,10 @@ class WorkerControl(ScriptSession):
             self._submit_offered_state(self.checkpoint_step)
         if self._deferred_outcome and self.outcome is None:
             outcome, deadline = self._deferred_outcome
+            if outcome.exit_code == ExitCode.FINISHED and self._has_stale_parameters():
+                deadline += timeout_s  # The script's final code must not run with them.
+                reason = f"a worker did not receive the final parameters within {timeout_s:g} s"
+                outcome = Outcome(ExitCode.FAILED, reason)
             is_ready = self.job_outcome is not None and not self._needs_parameters()
             self.is_retaining_shards = (
                 is_ready and self.needs_shards and outcome.exit_code == ExitCode.FINISHED
@@ -303,6 +307,9 @@ class WorkerControl(ScriptSession):
             and self.job_outcome.exit_code == ExitCode.FINISHED
             and not self.has_final_parameters(version)
         )
+
+    def _has_stale_parameters(self) -> bool:
+        return self._needs_parameters() and not self.has_final_parameters(self.saved_step or 0)
 
     def _defer_outcome(self, outcome: Outcome) -> None:
         self._deferred_outcome = (outcome, self._clock.now + 2 * self._clock.failure_timeout_s)

@@ -249,6 +249,8 @@ class AtMostOnceCheck(PromiseCheck):
         Return whether the logs allowed every comparison.
         """
         receivers, senders = self._receivers[generation], self._senders[generation]
+        if generation not in self.history.generations:
+            return False  # Only the coordinator's log names the servers whose logs must exist.
         if self.history.get_servers(generation) - {log.node for log, _ in receivers} or any(
             log.missing_event_count or not log.has_end_of(generation) for log, _ in receivers
         ):

@@ -1,0 +1,13 @@
+# A finished worker ran its final code with stale parameters
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** A worker with a short partition and a slow link left the `with` block with a mix of old versions, with exit code 0.
+
+**Cause.** Steps do not wait for a finished worker, so old versions queue up. It waited only 2 failure timeouts for the last one, and then used what had arrived.
+
+**Fix.** A worker that lacks the saved step's version waits `cluster.stall_timeout_s` longer, and then fails instead of running that code.
+
+**Cost.** The job ends as late as its slowest link allows. With `transport.encoding = "compact"`, the exact copy that follows the last version still gets only 2 failure timeouts, after which the worker keeps the rounded values.
+
+**Test.** tests/training/test_final_parameters.py. The failure after the timeout has no test.
