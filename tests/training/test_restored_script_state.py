@@ -222,3 +222,25 @@ def test_resume_reports_the_same_means_at_the_same_steps(jobs):
     output = jobs.run_job(job_file).read_output()
     assert re.findall(r"validated step (\d+)", output)[-1:] == ["7"]
     assert re.findall(r"reported total (\S+)", output)[-1:] == ["10.0"]
+
+
+TARGET_NETWORK = """
+torch.seed()
+model, target = (nn.Linear(4, 4, bias=False) for _ in range(2))
+with Trainer(model, SGD(model.parameters(), 0.1), state={"target": target}) as trainer:
+    target.load_state_dict(model.state_dict())
+    for index in trainer.iterate_batches(range(6)):
+        if (index, trainer.worker_index) == (3, 0) and not (DIRECTORY / "killed").exists():
+            (DIRECTORY / "killed").touch()
+            os.kill(os.getpid(), 9)
+        error = (model.weight - target.weight).abs().max().item()
+        (DIRECTORY / f"{trainer.worker_index}.error").write_text(str(error))
+        trainer.minimize_loss(0 * model.weight.sum())
+"""
+
+
+def test_rollback_to_other_initial_weights_repeats_their_copy_into_the_state(jobs):
+    settings = {"cluster.worker_count": 2, "checkpoint.interval_s": 3600}
+    jobs.run_job(write_job(jobs, TARGET_NETWORK, settings))
+    assert (jobs.directory / "killed").exists()
+    assert [path.read_text() for path in jobs.directory.glob("*.error")] == ["0.0", "0.0"]

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import zlib
 from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
@@ -43,6 +44,8 @@ class TrainingLoop:
         self._schedule = schedule
         self._prefetcher = prefetcher
         self._initial_buffers: set[bytes] = set()
+        self._initial_crcs: tuple[int, int] | None = None
+        """Of `state` and of the dense parameters, if the script has joined the job at step 0."""
         self._empty_loop_counter = itertools.count(1)
         self._owes_last_iteration = False
         self._finished_loop_count = 0
@@ -54,6 +57,9 @@ class TrainingLoop:
         states = start.restored_states if start else self._client.get_restored_states()
         self._initial_buffers = {state.buffers for state in states.values() if not state.step}
         self._state.restore_buffers(states)
+        if start and not start.step and self._local_state.has_values():
+            state_data = self._local_state.copy_user_values()()[0]
+            self._initial_crcs = zlib.crc32(state_data), zlib.crc32(self._client.get_dense().data)
 
     def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
         steps = self._steps
@@ -310,7 +316,16 @@ class TrainingLoop:
         """Return whether a restarted worker's code before its loop concerns this worker too."""
         buffers = {state.buffers for state in start.restored_states.values()}
         has_new_buffers = not start.step and not buffers <= self._initial_buffers
-        return self._steps.has_averaged_before_loop or has_new_buffers
+        has_new_values = has_new_buffers or (not start.step and self._has_outdated_state())
+        return self._steps.has_averaged_before_loop or has_new_values
+
+    def _has_outdated_state(self) -> bool:
+        """Return whether the code before the loop has set `state` under other initial weights."""
+        if not (self._initial_crcs and (initial := self._state.initial_state)):
+            return False
+        state_crc, dense_crc = self._initial_crcs
+        is_changed = zlib.crc32(decode_value(initial.trainer_state)["state"]) != state_crc
+        return is_changed and zlib.crc32(self._client.get_dense().data) != dense_crc
 
 
 def _is_mid_iteration(state: WorkerState) -> bool:
