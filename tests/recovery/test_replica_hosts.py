@@ -109,7 +109,7 @@ def test_stop_signal_saves_the_shard_of_a_hung_disk_on_another_server(jobs):
     settings = {"cluster.shard_count": 1, "cluster.stall_timeout_s": 90}
     hosts = StorageHosts(jobs, dict.fromkeys("abc", 1), settings)
     job = hosts.start_training()
-    owner = job.read_events("step_closed", hop="shard")[-1]["node"]
+    owner = job.wait_for_step(0)["node"]
     (path := hosts.get_fault_path(hosts.get_server_host(owner), "hang")).touch()
     step = wait_for_next_event(job, "step_closed", hop="shard")["step"]
     job.wait_for_step(step + 5)
