@@ -7,8 +7,5 @@
 | Restart ids a, b and a again discard the run of b | `RunRecord.restart_id` has only the last id | A list in the run's record and in each directory |
 | No host starts if a lost standby's name does not resolve | `_resolve_coordinators` requires every name | An entry without an address in the coordinators' list, and a rule for a host's own late name |
 | `ltps export` of a running job fails if the download outlasts the checkpoint's retention. By reading, so does an evaluation without `checkpoint.best_metric` | A download pins nothing, and pins apply only with that setting | Pins for all jobs, released when a client vanishes |
-| With per-host `job.arguments`, a standby that leads a resume, or takes over after `--restart`, exits with 2 | The run's inputs have only the first leader's arguments | Arguments by coordinator. Accepting any worker's would hide a changed host |
-| A second `ltps faults --clear` on the other coordinator's host has no effect, and that host does not show the rules | Only a change of the local file's text is distributed | Writing merged rules back |
-| With `ltps node`, logs that were moved away to accept a backup return, and a later resume exits with 6 | The host ships its copy in `hosts/HOST_ID/logs` again | Withholding the logs of abandoned branches |
 
-**Tests.** tests/known_issues/test_operator_commands.py and test_abandoned_histories.py. Of the fourth row, only the failover has one.
+**Tests.** tests/known_issues/test_operator_commands.py.

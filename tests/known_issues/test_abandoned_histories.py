@@ -1,7 +1,5 @@
 """A host that returns must not revive the steps that a restored backup has abandoned."""
 
-import shutil
-
 from tests.known_issues.support import mark_known_issue
 from tests.recovery.test_abandoned_histories import BackupHosts
 
@@ -22,17 +20,3 @@ def test_host_that_joined_after_a_backup_does_not_replace_the_steps_that_followe
     hosts.restore_backup()
     assert hosts.run_hosts("abc", 4, increment=100) == 202
     assert hosts.run_hosts("abd", 8) == 206
-
-
-@mark_known_issue("the host ships its own copy of the logs that were moved away", strict=False)
-def test_logs_that_were_moved_away_do_not_return(jobs):
-    hosts = BackupHosts(jobs, "abc")
-    hosts.run_hosts("abc", 6)
-    [host_logs] = jobs.directory.glob("a/hosts/*/logs")
-    backup_logs = jobs.directory / "backup" / host_logs.relative_to(jobs.directory)
-    shutil.copytree(host_logs, backup_logs, dirs_exist_ok=True)  # As on a host without a server.
-    hosts.restore_backup()
-    (jobs.directory / "a/logs").rename(jobs.directory / "abandoned-logs")
-    if hosts.run_hosts("abc", 3, "--resume", increment=100) != 102:
-        raise RuntimeError("the backup was not resumed")
-    assert hosts.run_hosts("abc", 4) == 103

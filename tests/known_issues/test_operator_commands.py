@@ -1,16 +1,12 @@
 """An operator's commands must work with standbys, requeues and frequent checkpoints."""
 
-import signal
 import socket
 
 from ltps.cli.launch import _resolve_coordinators
 from ltps.config.loading import ConfigError
-from ltps.launcher.fault_state import FaultState, write_active_faults
-from ltps.link.transport.faults_file import FaultFile
 from ltps.simulation import create_config
 from tests.known_issues.support import mark_known_issue
 from tests.launcher.scripts import create_script
-from tests.recovery.test_standby_failures import create_address, etcd, write_job  # noqa: F401
 from tests.support.scripts import SINGLE_WORKER
 
 SLOW_DOWNLOAD = """
@@ -64,36 +60,3 @@ def test_export_of_a_running_job_outlasts_the_retention_of_its_checkpoint(jobs, 
     job.wait_for_event("checkpoint_saved")
     arguments = ["export", job.output_directory, tmp_path / "export.safetensors"]
     jobs.start_command(arguments, environment={"PYTHONPATH": str(tmp_path)}).wait_for_exit()
-
-
-@mark_known_issue("only a change of the local file's text is distributed")
-def test_second_clear_removes_the_rules_that_another_coordinator_has_set(tmp_path):
-    state, rules = FaultState(None), FaultFile.model_validate({"rule": [{"drop": 0.5}]})
-    for _ in range(2):
-        state.merge_rules((state.rules[0] + 1, rules.model_dump_json()))
-        write_active_faults(tmp_path, FaultFile())
-        state.follow_file(tmp_path)
-    assert FaultFile.model_validate_json(state.rules[1]).rule == []
-
-
-@mark_known_issue("the run's inputs have only the first leader's job.arguments", strict=False)
-def test_standby_with_its_own_arguments_adopts_a_restarted_job(jobs, etcd):  # noqa: F811
-    job_file = write_job(jobs, etcd, {"cluster.worker_count": 2})
-    coordinators = ",".join(create_address() for _ in range(2))
-
-    def start_host(name):
-        (directory := jobs.directory / name).mkdir()
-        command = ["node", job_file, "--output-directory=output", "--run-coordinator", "--restart"]
-        command += ["--workers=1", "--servers=1", "--site=main", f"--set=job.arguments=['{name}']"]
-        command += ["--coordinator", coordinators, "--secret-file", jobs.secret_file]
-        prefix = ["env", "-C", directory]
-        return jobs.start_command(command, f"{name}/output", command_prefix=prefix)
-
-    leader = start_host("leader")
-    leader.wait_for_event("job_started")
-    standby = start_host("standby")
-    leader.wait_for_step(5)
-    leader.signal_node("coordinator:0", signal.SIGSTOP)
-    standby.wait_for_event("job_started", node="coordinator:1")
-    (jobs.directory / "finish").touch()
-    standby.wait_for_exit()

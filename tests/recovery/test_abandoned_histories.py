@@ -185,3 +185,16 @@ checkpoint.log_metrics({{"distance": abs(checkpoint.step - 4)}})
     marker.unlink()
     wait_for_exit(coordinator, 180)
     assert hosts.run_hosts("abc", 7, "--set=checkpoint.best_threshold=0.5") == 4
+
+
+def test_logs_that_were_moved_away_do_not_return(jobs):
+    hosts = BackupHosts(jobs, "abc")
+    hosts.run_hosts("abc", 6)
+    [host_logs] = jobs.directory.glob("a/hosts/*/logs")
+    backup_logs = jobs.directory / "backup" / host_logs.relative_to(jobs.directory)
+    shutil.copytree(host_logs, backup_logs, dirs_exist_ok=True)  # As on a host without a server.
+    hosts.restore_backup()
+    (jobs.directory / "a/logs").rename(jobs.directory / "abandoned-logs")
+    if hosts.run_hosts("abc", 3, "--resume", increment=100) != 102:
+        raise RuntimeError("the backup was not resumed")
+    assert hosts.run_hosts("abc", 4) == 103

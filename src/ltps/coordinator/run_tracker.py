@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from ltps.checkpoint.format import CheckpointId
+from ltps.checkpoint.format import CheckpointId, compute_checksum
 from ltps.checkpoint.records import BestRecord, GenerationRecord, RunEnding, RunRecord, StopRequest
 from ltps.control.script_messages import FinishRequested
 from ltps.coordinator.catalog import Catalog
@@ -111,7 +111,7 @@ class RunTracker:
             self._check_history(manifest.history_id)
             self._initial_id = manifest.checkpoint_id
             run = self._read_earlier_run(manifest.checkpoint_id)
-            changed_keys = _list_changed_keys(run, inputs, self.request.output_directory)
+            changed_keys = _list_changed_keys(run, inputs, self.request)
             self._delivered_step = self._find_delivered_step(run, changed_keys)
             self._has_new_step_count = run.step_count != self.request.step_count
             if self._delivered_step is not None and not self._has_new_step_count:
@@ -375,10 +375,10 @@ class RunTracker:
         """A coordinator's host may rejoin with the command line that restarted the run."""
         self._catalog.is_restart_pending = False
         run = self._catalog.run
-        if self.request.would_discard_run(run.restart_id) and (
-            run.restart_id is None
-            or _list_changed_keys(run, self.request.inputs, self.request.output_directory)
-        ):
+        keys = set(_list_changed_keys(run, self.request.inputs, self.request))
+        if len(run.coordinator_directories) > 1:
+            keys.discard("job.arguments")  # RunAdmission compares them by coordinator index.
+        if self.request.would_discard_run(run.restart_id) and (run.restart_id is None or keys):
             raise JobError(
                 ExitCode.INVALID_INPUT,
                 "--restart found the earlier job still running on other hosts, and has stopped "
@@ -497,7 +497,7 @@ def is_own_record(request: RunRequest, record: GenerationRecord) -> bool:
     has_ended = run.ending and run.ending.checkpoint_id.generation == record.generation
     was_deleted = has_ended and host.parent_id and host.parent_id in run.parent_ids.values()
     is_lost = _may_lose_directory(run.ending) and not was_deleted
-    is_lost = is_lost and not _list_changed_keys(run, request.inputs, request.output_directory)
+    is_lost = is_lost and not _list_changed_keys(run, request.inputs, request)
     return is_lost or request.logged_saved_step is not None
 
 
@@ -528,10 +528,16 @@ def _is_delivered(ending: RunEnding) -> bool:
     return ending.is_exported and ending.outcome.exit_code == ExitCode.FINISHED
 
 
-def _list_changed_keys(run: RunRecord, inputs: dict[str, Any], output_directory: str) -> list[str]:
+def _list_changed_keys(run: RunRecord, inputs: dict[str, Any], request: RunRequest) -> list[str]:
     """A resume may omit the warm start, which it does not read, or name another copy of it."""
     recorded = run.inputs
     keys = [key for key, value in inputs.items() if value not in (None, recorded.get(key, value))]
+    has_standbys = len(run.coordinator_directories) > 1
+    if "job.arguments" in keys and has_standbys and not request.is_resume_forced:
+        # `run.inputs` has those of one leader, and another coordinator's host may have its own.
+        digest = compute_checksum([repr(inputs["job.arguments"]).encode()])
+        if digest in run.argument_digests:
+            keys.remove("job.arguments")
     content_id = expected_id = inputs.get(WARM_START_CONTENT_KEY)
     if run.parent and recorded.get("job.initial_checkpoint"):
         expected_id = str(run.parent.step)  # Release 0.3 recorded no other trace of the content.
@@ -541,7 +547,7 @@ def _list_changed_keys(run: RunRecord, inputs: dict[str, Any], output_directory:
         # Coordinators with their own working directories resolve one relative path differently.
         if recorded[key] and (
             is_copy
-            or _get_relative_path(inputs[key], output_directory)
+            or _get_relative_path(inputs[key], request.output_directory)
             == _get_relative_path(recorded[key], run.output_directory)
         ):
             keys.remove(key)

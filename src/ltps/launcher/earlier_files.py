@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from ltps.analysis.status import STATUS_FILE_NAME
-from ltps.analysis.summary_file import SUMMARY_FILE_NAME, replace_file
+from ltps.analysis.summary_file import SUMMARY_FILE_NAME, load_summary, replace_file
 from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.control.run_identity import RunIdentity
 from ltps.launcher.restart import read_restart_id, write_restart_id
@@ -43,13 +43,25 @@ def _remove_tentative_logs(directory: Path, trace_directory: Path, names: Collec
         update_trace(trace_directory, tentative_history_id=None, earlier_logs=[])
 
 
+def _move_logs(directory: Path, names: Collection[str], destination: Path) -> None:
+    destination.mkdir(exist_ok=True)
+    for name in set(names).intersection(list_logs(directory)):
+        (get_log_root(directory) / name).rename(destination / name)
+
+
 class EarlierLogs:
     """The logs in a host directory. Create it before any process starts."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, has_moved_logs: bool) -> None:
+        """`has_moved_logs` is set if the output directory holds a run, but no logs of its saves."""
         self.withheld_names = frozenset(list_logs(directory))
         """They are not shipped until they are known to belong to the running job's run."""
         self._directory = directory
+        self._unchecked_step: int | None = None
+        """The newest saved step that only these logs name."""
+        if has_moved_logs and self.withheld_names:
+            with contextlib.suppress(OSError):
+                self._unchecked_step = load_summary(directory).saved_step
 
     def follow_run(self, identity: RunIdentity, history_ids: Collection[str]) -> None:
         directory, trace = self._directory, read_trace(self._directory)
@@ -67,12 +79,18 @@ class EarlierLogs:
         if _is_discarded(directory, [history_id] if history_id else history_ids, identity):
             remove_logs(directory, names)
         elif history_id not in (None, identity.history_id):
-            (destination := directory / f"logs-of-run-{history_id}").mkdir(exist_ok=True)
-            for name in set(names).intersection(list_logs(directory)):
-                (get_log_root(directory) / name).rename(destination / name)
+            _move_logs(directory, names, directory / f"logs-of-run-{history_id}")
         update_trace(directory, tentative_history_id=None, earlier_logs=[])
         write_restart_id(directory, identity.restart_id)
-        self.withheld_names = frozenset()
+        if self._unchecked_step is None:
+            self.withheld_names = frozenset()
+
+    def check_saved_step(self, saved_step: int) -> None:
+        """Release the logs of an accepted launch, unless it has abandoned a step that they name."""
+        if (step := self._unchecked_step) is not None:
+            if step > saved_step:
+                _move_logs(self._directory, self.withheld_names, self._directory / "abandoned-logs")
+            self._unchecked_step, self.withheld_names = None, frozenset()
 
 
 class EarlierResults:

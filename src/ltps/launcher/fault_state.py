@@ -1,5 +1,6 @@
 """Distributes a job's fault rules, and the time from which they count, to a host's processes."""
 
+import contextlib
 import mmap
 import struct
 import threading
@@ -60,11 +61,15 @@ class FaultState:
         self._publish_state()
 
     def follow_file(self, output_directory: Path) -> None:
-        """Start a new revision if `ltps faults` has changed the rules."""
+        """Start a new revision if `ltps faults` has changed the file, or write another host's."""
         text = read_active_faults(output_directory)
         if text and text != self._file_text:
             self._file_text = text
             self.merge_rules((self.rules[0] + 1, text))
+        elif self.rules[0] and self.rules[1] != self._file_text:
+            with contextlib.suppress(OSError):  # The next call repeats a failed write.
+                replace_file(output_directory / _RULES_FILE_NAME, self.rules[1].encode())
+                self._file_text = self.rules[1]
 
     def merge_rules(self, rules: RuleRevision) -> None:
         """Keep the highest revision, so that all hosts agree even with several coordinators."""

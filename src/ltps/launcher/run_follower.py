@@ -49,6 +49,8 @@ class RunFollower:
             if not self._is_accepted or history_id != self._traced_history_id:
                 self._write_traces(identity, history_id)
             self._is_accepted = True
+            if saved_step is not None:
+                self._launch.earlier_logs.check_saved_step(saved_step)
             if self._launch.is_collector and saved_step != self._witnessed_step:
                 self._record_server_count(saved_step)
             if (

@@ -140,6 +140,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         host, coordinator_index=coordinator_index, scheduler_restart_id=scheduler_id
     )
     request = msgspec.structs.replace(request, host_run=HostRun(host))
+    has_moved_logs = bool(request.history_ids) and request.logged_saved_step is None
     launch = Launch(
         Connection(record),
         output_directory,
@@ -152,7 +153,7 @@ def launch_host(record: LaunchRecord, options: HostOptions) -> int:
         sources,
         evaluation_sources,
         request,
-        EarlierLogs(host_directory.path),
+        EarlierLogs(host_directory.path, has_moved_logs),
         results,
         stop_time,
     )
