@@ -9,5 +9,7 @@
 **Fix.** A worker that lacks the saved step's version waits `cluster.stall_timeout_s` longer, and then fails instead of running that code.
 
 **Cost.** The job ends as late as its slowest link allows. With `transport.encoding = "compact"`, the exact copy that follows the last version still gets only 2 failure timeouts, after which the worker keeps the rounded values.
+That is open, and shows after `break` or `stop_job`, since the version that ends the data is exact. Waiting for that copy too was not tried: it would stall or fail a trained job that loses a server at its end.
 
-**Test.** tests/training/test_final_parameters.py. The failure after the timeout has no test.
+**Test.** tests/training/test_final_parameters.py. The failure after the timeout has no test; one run at 3 Mbit/s with a timeout of 15 s exited with 1, without running that worker's final code.
+The rounded values are in tests/known_issues/test_rounded_parameters.py.
