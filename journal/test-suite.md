@@ -33,3 +33,8 @@ All figures are from a machine that ran other work too.
   with the order of `tests/support/ordering.py` raised the processes' busy share from 85% to 94%;
   part of that is the earlier compilation of the kernels.
 - A pass needs about 150 core-minutes. 14 processes keep 32 cores busy most of the time.
+
+## A requeued Slurm job was signalled again
+
+An independent model tester of the core saw the Slurm test fail once, at a load of 100. The test lowers the job's time limit to 2 minutes, and the requeued job
+kept that limit, so Slurm's next check, within 30 s, signalled it too. The test now restores the limit after the first signal; its assertions are unchanged.

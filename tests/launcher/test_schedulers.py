@@ -88,6 +88,9 @@ def test_slurm_job_saves_at_its_time_limit_and_is_requeued(jobs, tmp_path, run_s
     job_id = run_slurm_command("sbatch", *options, script, job_file, output_directory).strip()
     wait_until(lambda: find_events("step_closed"))
     run_slurm_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=2")
+    wait_until(lambda: find_events("job_ended"))
+    # With a limit of 2 minutes, Slurm's next periodic check would signal the requeued job too.
+    run_slurm_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=480")
     wait_until(lambda: len(find_events("job_ended")) == 2)
     wait_until(lambda: "JobState=COMPLETED" in run_slurm_command("scontrol", "show", "job", job_id))
 
