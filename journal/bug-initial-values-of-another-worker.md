@@ -9,6 +9,8 @@ or if worker 0's host rebooted before the first checkpoint.
 
 **Fix.** Such a generation waits for worker 0. If no process has that index, another host is asked to start one, as for an unread partition. The simulator's workers have equal values and no launcher, so it does not wait.
 
+**Regression.** At first, no host was asked for an index that none had had, so a run whose first site was down never started, as an independent model tester of the fix found. Index 0 is now requested then too.
+
 **Rejected.** Comparing digests of the workers' values needs a new field in the control protocol, and cannot judge a worker 0 that has not declared its model.
 
 **Cost.** Losing worker 0's host before the first checkpoint pauses training for 5 failure timeouts and the script's start. The job exits with 5 at the stall timeout if worker 0 does not become ready:

@@ -43,3 +43,12 @@ def test_rollback_to_step_0_has_another_host_start_worker_0(jobs):
     job.wait_for_exit()
     assert restart["first_step"] == 0
     assert job.load_model()["weight"].min() > PRETRAINED_VALUE
+
+
+def test_other_site_starts_worker_0_if_its_own_site_never_arrives(jobs):
+    settings = {"cluster.sites": ["a", "b"], "job.step_count": 3, "cluster.stall_timeout_s": 200}
+    job_file = jobs.write_job(SCRIPT, SETTINGS | settings | {"cluster.failure_timeout_s": 2})
+    options = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
+    job = jobs.start_node(job_file, "output", site="b", **options)
+    job.wait_for_exit()
+    assert job.load_model()["weight"].min() > PRETRAINED_VALUE

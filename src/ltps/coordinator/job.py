@@ -408,7 +408,9 @@ class JobController:
                 self._handle_blocker(error.outcome)
             if isinstance(error, InitialValuesPendingError):
                 indexes = {member.peer.index for member in self._membership.get_members("worker")}
-                self._first_partition.check_partitions(list({0} - indexes), is_blocked=True)
+                self._first_partition.check_partitions(
+                    list({0} - indexes), is_blocked=True, includes_unused=True
+                )
 
     def _record_rollback(self, generation: RunningGeneration) -> None:
         base = self._catalog.record.base if self._catalog.record else None
