@@ -207,24 +207,9 @@ def train_epoch():
 with ltps.torch.Trainer(model, optimizer) as trainer:
     train_epoch()
 """
-BEST_WEIGHTS = """
-best_error, best_weights = 9, None
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(9):
-        for batch in trainer.iterate_batches(range(3)):
-            train_batch(batch)
-        if trainer.is_skipping:
-            continue
-        if epoch < best_error:
-            best_error, best_weights = float(epoch), model.bias.detach().clone()
-        elif epoch > best_error + 2:
-            break
-assert best_weights is not None
-"""
 
 
 @mark_known_issue("a variable that only the code after a loop reads is in no slice")
-@pytest.mark.parametrize("script", [PARTNER_TOTAL, BEST_WEIGHTS], ids=["total", "best_weights"])
-def test_resume_keeps_the_variables_that_change_with_a_restored_one(tmp_path, script):
-    expected = train_script(tmp_path, script, {})
-    assert train_script(tmp_path, script, {7: "preemption"}) == expected
+def test_resume_keeps_a_total_that_changes_with_a_restored_one(tmp_path):
+    expected = train_script(tmp_path, PARTNER_TOTAL, {})
+    assert train_script(tmp_path, PARTNER_TOTAL, {7: "preemption"}) == expected

@@ -556,3 +556,37 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_rollback_repeats_an_epoch_that_has_exhausted_its_source(tmp_path, faults):
     expected = train_script(tmp_path, EXHAUSTED_SOURCE, {})
     assert train_script(tmp_path, EXHAUSTED_SOURCE, faults) == expected
+
+
+BEST_WEIGHTS = """
+import time
+best_error, best_weights, best_time = 9, {initial_value}, None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(9):
+        for batch in trainer.iterate_batches(range(3)):
+            train_batch(batch)
+        if trainer.is_skipping:
+            continue
+        if epoch < best_error:
+            best_error, best_weights = float(epoch), torch.ones({size})
+            best_time = time.time()
+        elif epoch > best_error + 2:
+            break
+client.steps["result"] = best_weights.sum().item()
+print(best_time)
+"""
+
+
+@pytest.mark.parametrize("initial_value", ["None", "torch.zeros(2)"])
+def test_restore_keeps_the_best_weights_beside_their_score(tmp_path, initial_value):
+    assert_exact_restores(tmp_path, BEST_WEIGHTS.format(initial_value=initial_value, size=2))
+
+
+@pytest.mark.parametrize("initial_value", ["torch.zeros(3)", "torch.zeros(20_000)"])
+def test_resume_names_best_weights_that_are_too_large_to_save(tmp_path, initial_value):
+    path, client = tmp_path / "train.py", ScriptedClient({7: "preemption"})
+    path.write_text(HEADER + BEST_WEIGHTS.format(initial_value=initial_value, size=20_000))
+    steps = client.run_script(lambda: runpy.run_path(str(path), {"client": client}, "__main__"))
+    assert steps.keys() == {*range(12), "result"}
+    expected = "the script's best_weights was its initial value instead of a later value, which"
+    assert expected in str(client.events.emit.call_args_list)

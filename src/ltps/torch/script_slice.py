@@ -110,6 +110,34 @@ def find_loop_results(file_name: str, line: int) -> frozenset[AccessPath]:
 
 
 @functools.cache
+def find_branch_results(file_name: str, line: int, paths: frozenset[AccessPath]) -> frozenset[str]:
+    """Return the variables that a branch in the loops around `line` sets with one of `paths`.
+
+    Only those count that the code after the loops reads, as it does the best score's weights.
+    """
+    if not (loops := _find_loops(file_name, line)):
+        return frozenset()
+    module = _parse_file(file_name)
+    functions = (node for node in ast.walk(module) if isinstance(node, ast.FunctionDef))
+    scope = [module, *(node for node in functions if _contains_line(node, line))][-1]
+    later = (node for node in scope.body if (node.end_lineno or 0) > (loops[0].end_lineno or 0))
+    later_names = {
+        node.id
+        for statement in later
+        for node in ast.walk(statement)
+        if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load)
+        if node.lineno > (loops[0].end_lineno or 0)
+    }
+    branches = (node for node in ast.walk(loops[0]) if isinstance(node, ast.If))
+    results: set[AccessPath] = set()
+    for block in (block for node in branches for block in (node.body, node.orelse)):
+        assignments = (item for item in block if isinstance(item, ast.Assign))
+        targets = {path for item in assignments for path in _list_targets(item)}
+        results |= targets - paths if targets & paths else set()
+    return frozenset(name for name in later_names if (name,) in results)
+
+
+@functools.cache
 def find_member_inputs(
     members: tuple[CodeType, ...], name: object
 ) -> tuple[frozenset[AccessPath], frozenset[AccessPath]]:

@@ -39,6 +39,7 @@ from ltps.torch.script_slice import (
     AccessPath,
     CarriedVariable,
     Store,
+    find_branch_results,
     find_carried_variables,
     find_loop_results,
     find_step_inputs,
@@ -136,6 +137,8 @@ class VariableMonitor:
         self._slots: dict[str, Slot] = {}
         self._saved_values = SavedValues()
         self._alias_names: set[str] = set()
+        self._branch_names: set[str] = set()
+        """Of the slots from `find_branch_results`."""
         self._counter_names: set[str] = set()
         """Those that reach a sink of the steps. All workers must count the same steps."""
         self._edit_count = 0
@@ -329,12 +332,16 @@ class VariableMonitor:
         has_objects, self._slots = False, {}
         objects: dict[AccessPath, ObjectState] = {}
         argument_slots = []
+        branch_results: list[tuple[FrameType, str]] = []
         rate_variables = self._schedule.list_variables()
         rates = frozenset((ASSIGNED, *key.split()[0].split(".")) for key in rate_variables)
         for frame, line in self.generate_frames():
             sinks = self._sinks.get(frame.f_code, Sinks())
             location = frame.f_code.co_filename, line
-            for variable in find_carried_variables(*location, rates):
+            carried = find_carried_variables(*location, rates)
+            names = find_branch_results(*location, frozenset(item.path for item in carried))
+            branch_results += [(frame, name) for name in sorted(names)]
+            for variable in carried:
                 name = ".".join(map(str, variable.path))
                 value, modulus = self._resolve_path(frame, variable.path), variable.modulus
                 if isinstance(modulus, tuple):
@@ -388,12 +395,25 @@ class VariableMonitor:
         for name, (value, assign) in rate_variables.items():
             self._slots[name] = Slot(value, assign)
             self._variables[name] = CarriedVariable((name,), Store.CUMULATIVE)
+        # These are last and in groups of their own, so that they prevent no other restore.
+        self._branch_names = set()
+        for frame, name in branch_results:
+            if name not in self._slots and not self._is_managed(value := get_variable(frame, name)):
+                assign = functools.partial(set_variable, frame, name)
+                self._slots[name] = Slot(value, assign, f"branch result {name}", is_result=True)
+                self._branch_names.add(name)
         return values
 
     def _describe_slots(self, other_names: Collection[str]) -> dict[str, str]:
-        descriptions = self._values.describe_aliases(self._slots, other_names)
+        slots = {key: slot for key, slot in self._slots.items() if key not in self._branch_names}
+        descriptions = self._values.describe_aliases(slots, other_names)
         self._alias_names.update(descriptions)
-        descriptions |= self._values.describe_values(self._slots, self._saved_values, other_names)
+        descriptions |= self._values.describe_values(slots, self._saved_values, other_names)
+        for name in self._branch_names & self._slots.keys():
+            if self._values.has_unsaved_change(name, self._saved_values):
+                descriptions[name] = "a later value"
+            elif name in other_names:
+                descriptions[name] = "its initial value"
         for name in descriptions:
             self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
         return descriptions

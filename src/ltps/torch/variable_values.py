@@ -211,6 +211,13 @@ class VariableValues:
         saved = self._skipped_collections.get(name)
         return saved is not None and name in slots and is_equal_value(slots[name].value, saved)
 
+    def has_unsaved_change(self, name: str, saved: SavedValues) -> bool:
+        """Return whether it has changed to a value that `saved` lacks, other than a time."""
+        history = self._histories[name]
+        is_unsaved = history.data is None or name in saved.unsaved
+        is_time = _get_type_name(history.key) == "time"
+        return history.change_count > 0 and is_unsaved and not is_time
+
     def describe_aliases(
         self, slots: dict[str, Slot], other_names: Collection[str]
     ) -> dict[str, str]:
