@@ -237,6 +237,25 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             batch["logits"] = model(batch["x"]) + epoch
             train_batch(batch["y"])
 """
+DETACHED_BATCHES = """
+teacher = torch.nn.Linear(1, 1)
+batches = [{"target": teacher(torch.rand(1)), "y": index} for index in range(12)]
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(batches):
+        batch["target"] = batch["target"].detach()
+        train_batch(batch["y"])
+"""
+FLAT_GRADIENT = """
+other, flat_gradient = torch.nn.Linear(1, 1, bias=False), torch.zeros(1)
+other.weight.grad = flat_gradient.view(1, 1)
+state = {"other": other, "optimizer": torch.optim.SGD(other.parameters(), 0.1)}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        flat_gradient.zero_()
+        (other.weight * torch.tensor(float(trainer.is_skipping) + 1)).backward()
+        train_batch(other.weight.item())
+        state["optimizer"].step()
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -346,6 +365,8 @@ SCRIPTS = {
     "grown_variables": GROWN_VARIABLES,
     "disabled_progress_bar": DISABLED_PROGRESS_BAR,
     "annotated_batches": ANNOTATED_BATCHES,
+    "detached_batches": DETACHED_BATCHES,
+    "flat_gradient": FLAT_GRADIENT,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

@@ -156,8 +156,9 @@ class IterationResults:
                 gradient = parameter.grad.detach().clone()
                 result = visit(f"{path}.grad", gradient, False)
                 is_compatible = (result.shape, result.dtype) == (gradient.shape, gradient.dtype)
-                if result is not gradient and is_compatible:
-                    parameter.grad = result if isinstance(result, _LostResult) else result.clone()
+                if result is not gradient and is_compatible and type(result) is Tensor:
+                    with contextlib.suppress(RuntimeError):  # It is expanded.
+                        parameter.grad.data.copy_(result)  # It may be a view of a flat buffer.
 
     def _visit_variables(self, visit: _Visit) -> None:
         """Visit each object once, by its path from the outermost frame that has one."""

@@ -128,6 +128,8 @@ class LoaderAdapter:
         """Those that persistent processes have read since `process_states`; None if unknown."""
         self.is_persistent = options.get("persistent_workers", False)
         self._latest_process_states: ProcessStates = {}
+        self._result_keys: set[Any] = set()
+        """Of the fields that have had a `grad_fn`. The script may have detached them since."""
         self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
@@ -238,7 +240,7 @@ class LoaderAdapter:
         if self.is_map_style and self.is_persistent:
             batch, states = batch
             self._latest_process_states.update(states)
-        fields = _omit_results(batch) if self.is_sequence else batch
+        fields = self._omit_results(batch) if self.is_sequence else batch
         if not (self.first_batch_crcs or self.is_stateful):
             self.first_batch_crcs = compute_field_crcs(fields) or (0,)
         if self.is_map_style:
@@ -248,6 +250,15 @@ class LoaderAdapter:
         else:
             self.digest = self.digest.add_batch(fields)
         return batch
+
+    def _omit_results(self, batch: Any) -> Any:
+        """A list keeps the outputs of the model that the script has added to its dicts."""
+        if type(batch) is not dict:
+            return batch
+        self._result_keys.update(
+            key for key, value in batch.items() if isinstance(value, torch.Tensor) and value.grad_fn
+        )
+        return {key: value for key, value in batch.items() if key not in self._result_keys}
 
     def reload_outer_batch(self, is_last: bool) -> Any:
         """Load the first or last batch of a map-style pass with other random numbers.
@@ -349,17 +360,6 @@ def _is_single_use(loader: Any) -> bool:
     """
     code = getattr(type(loader).__iter__, "__code__", None)
     return isinstance(loader, Iterator) and not (code and code.co_names)
-
-
-def _omit_results(batch: Any) -> Any:
-    """A list keeps the outputs of the model that the script has added to its dicts."""
-    if type(batch) is not dict:
-        return batch
-    return {
-        key: value
-        for key, value in batch.items()
-        if not (isinstance(value, torch.Tensor) and value.grad_fn)
-    }
 
 
 def _apply_node_state(loader: Any, is_between_passes: bool) -> None:
