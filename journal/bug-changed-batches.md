@@ -35,5 +35,6 @@ A source whose replay raises cannot show its earlier batches at all. An edited s
 **Cause.** The replay digests the same dicts, which the loop has changed since.
 
 **Fix.** The digest of a list's dict omits tensors with a `grad_fn`, which follow the weights (`annotated_batches` in tests/training/test_epoch_decisions.py).
+Their keys stay omitted: a model tester of this fix showed that a loop which detached a precomputed output was refused otherwise (`detached_batches`).
 
 **Open.** An added number or detached tensor cannot be told from changed data, and is refused (tests/known_issues/test_refused_restores.py).

@@ -6,12 +6,14 @@
 
 **Cause.** The checkpoint fell between the two calls. The repeated iteration got back the variables of the earlier weights, but not the gradients.
 
-**Fix.** The dense gradients of each optimizer that is an entry of `state` are among the iteration's results, under the same size limit and with the same warning.
+**Fix.** The dense gradients of each optimizer that is an entry of `state` are among the iteration's results, under the same size limit.
 They are further keys of that dict, so the format is unchanged.
+
+**Failed attempt.** Assigning `parameter.grad` separated it from a flat buffer that the script zeroed, as an independent model tester of the fix showed. It is now copied in place (`flat_gradient` in tests/training/test_epoch_decisions.py).
 
 **Cost.** One or two copies of those gradients per step; none for a script without such an optimizer.
 
-**Open.** A sparse gradient, and that of a tensor without such an optimizer, is still recomputed (`gradient` in tests/known_issues/test_inexact_resumes.py).
+**Open.** A sparse gradient, one beyond the size limit, and that of a tensor without such an optimizer, is still recomputed (`gradient` in tests/known_issues/test_inexact_resumes.py).
 No fix was tried: the encoding has no sparse tensors, and the gradients of all variables would compete with the other results of every script for the size limit.
 
 **Test.** `test_resume_keeps_the_gradients_of_an_optimizer_in_the_state` in tests/training/test_restored_script_state.py.
