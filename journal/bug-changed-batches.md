@@ -38,3 +38,9 @@ A source whose replay raises cannot show its earlier batches at all. An edited s
 Their keys stay omitted: a model tester of this fix showed that a loop which detached a precomputed output was refused otherwise (`detached_batches`).
 
 **Open.** An added number or detached tensor cannot be told from changed data, and is refused (tests/known_issues/test_refused_restores.py).
+
+## Unseeded augmentations
+
+**Open**, found by an independent model tester of the client. A field counts as random only if two replays differ. Loader processes fork the same state of an unseeded generator that is no attribute of a component,
+and a field that is random in 2% of the samples agreed by chance once, which release 0.3 had not compared. Both resumes exit with 2. No fix was tried, since accepting the field would accept changed labels again.
+The first case is in tests/known_issues/test_refused_restores.py.

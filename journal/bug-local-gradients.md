@@ -9,7 +9,7 @@
 **Fix.** The dense gradients of each optimizer that is an entry of `state` are among the iteration's results, under the same size limit.
 They are further keys of that dict, so the format is unchanged.
 
-**Failed attempt.** Assigning `parameter.grad` separated it from a flat buffer that the script zeroed, as an independent model tester of the fix showed. It is now copied in place (`flat_gradient` in tests/training/test_epoch_decisions.py).
+**Failed attempt.** Assigning `parameter.grad` separated it from a flat buffer that the script zeroed, as an independent model tester of the fix showed. Unread gradients also displaced other results, so they are now selected last. A gradient is now copied in place (`flat_gradient` in tests/training/test_epoch_decisions.py).
 
 **Cost.** One or two copies of those gradients per step; none for a script without such an optimizer.
 

@@ -213,3 +213,62 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 def test_resume_keeps_a_total_that_changes_with_a_restored_one(tmp_path):
     expected = train_script(tmp_path, PARTNER_TOTAL, {})
     assert train_script(tmp_path, PARTNER_TOTAL, {7: "preemption"}) == expected
+
+
+RING_BUFFER = """
+class Network(torch.nn.Linear):
+    pointer = 0
+
+    def forward(self, value):
+        self.queue[self.pointer : self.pointer + 1] = value
+        self.pointer = (self.pointer + 1) % 3
+        return self.bias + self.queue[0]
+
+model = Network(1, 1)
+model.register_buffer("queue", torch.zeros(3))
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        (loss := model(batch)).backward()
+        train_batch(loss.item())
+"""
+LOCAL_ACCUMULATION = """
+other = torch.nn.Linear(1, 1)
+state = {"other": other, "optimizer": torch.optim.SGD(other.parameters(), 0.1)}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        other.bias.backward()
+        if batch % 4 == 3:
+            state["optimizer"].step()
+            state["optimizer"].zero_grad()
+        train_batch(other.bias.item())
+"""
+RECURRENT_STATE = """
+class Network(torch.nn.Linear):
+    def forward(self, value):
+        hidden = torch.tensor(value) + (0 if self.hidden is None else self.hidden[0])
+        self.hidden = hidden, hidden
+        return self.bias + hidden
+
+model = Network(1, 1)
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        model.hidden = None
+        for batch in trainer.iterate_batches(range(5)):
+            (loss := model(batch)).backward()
+            train_batch(loss.item())
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        create_case("ring_buffer", "the slice omits an assignment to a range", RING_BUFFER),
+        create_case("accumulation", "a checkpoint has no local gradients", LOCAL_ACCUMULATION),
+        create_case("recurrent_state", "the tuple does not become None again", RECURRENT_STATE),
+    ],
+)
+def test_rollback_trains_the_same_steps(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    assert train_script(tmp_path, script, {5: "checkpoint", 7: "rollback"}) == expected

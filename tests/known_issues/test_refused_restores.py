@@ -114,3 +114,21 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 @mark_known_issue("the counter is restored, but not what its first value has initialized")
 def test_resume_runs_the_first_step_branch_of_a_logged_counter(tmp_path):
     assert len(train_script(tmp_path, FIRST_STEP_BRANCH, {5: "step_count"})) == 9
+
+
+UNSEEDED_AUGMENTATION = """
+generator = np.random.default_rng()
+loader = DataLoader(range(9), collate_fn=lambda ids: (ids, generator.random()), num_workers=1)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for ids, _ in trainer.iterate_batches(loader):
+        train_batch(ids)
+"""
+
+
+@mark_known_issue("both replays fork the same generator, so the field does not count as random")
+def test_resume_accepts_an_unseeded_generator_of_loader_processes(tmp_path):
+    try:
+        steps = train_script(tmp_path, UNSEEDED_AUGMENTATION, {5: "step_count"})
+    except ValueError as error:
+        raise AssertionError(error) from None
+    assert len(steps) == 9

@@ -256,6 +256,13 @@ with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
         train_batch(other.weight.item())
         state["optimizer"].step()
 """
+GROWING_BUFFER = """
+model.register_buffer("scales", torch.ones(1))
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        train_batch(model.scales.sum())
+        model.scales.resize_(3).fill_(batch)
+"""
 SCHEDULER_ARGUMENT = """
 scheduler, count = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3), 0
 with ltps.torch.Trainer(model, optimizer, state={"scheduler": scheduler}) as trainer:
@@ -367,6 +374,7 @@ SCRIPTS = {
     "annotated_batches": ANNOTATED_BATCHES,
     "detached_batches": DETACHED_BATCHES,
     "flat_gradient": FLAT_GRADIENT,
+    "growing_buffer": GROWING_BUFFER,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

@@ -104,7 +104,10 @@ class IterationResults:
 
         def select_results(byte_count: int) -> SavedResults:
             results = dict(values)
-            for path, array, version in sorted(arrays, key=lambda item: _count_bytes(item[1])):
+            # The paths of gradients are last, since the script may already have applied those.
+            for path, array, version in sorted(
+                arrays, key=lambda item: (item[0].startswith("state["), _count_bytes(item[1]))
+            ):
                 if type(array) is list and not set(map(type, array)) <= {bool, int, float}:
                     continue
                 if version is not None and version != array._version:

@@ -161,11 +161,13 @@ def _check_shared_memory(model: nn.Module, trained: Container[Tensor]) -> None:
     arrays_by_storage = defaultdict(list)
     for name, tensor in itertools.chain(model.named_parameters(), model.named_buffers()):
         if tensor.is_cpu and tensor.dtype == torch.float32 and tensor.layout == torch.strided:
-            entry = name, tensor.detach().numpy(), tensor in trained
+            entry = name, tensor.detach(), tensor in trained
             arrays_by_storage[tensor.untyped_storage().data_ptr()].append(entry)
     for entries in arrays_by_storage.values():
         for first, second in itertools.combinations(entries, 2):
-            if (first[2] or second[2]) and np.shares_memory(first[1], second[1]):
+            # `numpy()` makes a storage non-resizable, and all empty ones have the address 0.
+            is_candidate = (first[2] or second[2]) and first[1].numel() and second[1].numel()
+            if is_candidate and np.shares_memory(first[1].numpy(), second[1].numpy()):
                 raise ValueError(
                     f"{first[0]!r} and {second[0]!r} share memory, but the shards would train them "
                     "apart; use one Parameter for both, or clone() one of them"

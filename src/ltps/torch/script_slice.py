@@ -119,8 +119,8 @@ def find_branch_results(file_name: str, line: int, paths: frozenset[AccessPath])
         return frozenset()
     module = _parse_file(file_name)
     functions = (node for node in ast.walk(module) if isinstance(node, ast.FunctionDef))
-    scope = [module, *(node for node in functions if _contains_line(node, line))][-1]
-    later = (node for node in scope.body if (node.end_lineno or 0) > (loops[0].end_lineno or 0))
+    body = [module.body, *(node.body for node in functions if _contains_line(node, line))][-1]
+    later = (node for node in body if (node.end_lineno or 0) > (loops[0].end_lineno or 0))
     later_names = {
         node.id
         for statement in later
