@@ -10,10 +10,11 @@ or if worker 0's host rebooted before the first checkpoint.
 **Fix.** Such a generation waits for worker 0. If no process has that index, another host is asked to start one, as for an unread partition. The simulator's workers have equal values and no launcher, so it does not wait.
 
 **Regression.** At first, no host was asked for an index that none had had, so a run whose first site was down never started, as an independent model tester of the fix found. Index 0 is now requested then too.
+A partition before the first checkpoint could also evict worker 0 and a shard's server, and the rollback then waited for good. The servers that worker 0 cannot reach now leave instead; only that tester's script checks this.
 
 **Rejected.** Comparing digests of the workers' values needs a new field in the control protocol, and cannot judge a worker 0 that has not declared its model.
 
 **Cost.** Losing worker 0's host before the first checkpoint pauses training for 5 failure timeouts and the script's start. The job exits with 5 at the stall timeout if worker 0 does not become ready:
-with `data.scope = "worker"` and no replacement, with a longer load, or while it cannot reach a server.
+with `data.scope = "worker"` and no replacement, with a longer load, or while it can reach no server.
 
 **Tests.** tests/recovery/test_initial_values.py.

@@ -407,6 +407,7 @@ class JobController:
             if self._leadership.error or not isinstance(error, MetadataPendingError):
                 self._handle_blocker(error.outcome)
             if isinstance(error, InitialValuesPendingError):
+                self.cluster.connectivity.require_first_worker()
                 indexes = {member.peer.index for member in self._membership.get_members("worker")}
                 self._first_partition.check_partitions(
                     list({0} - indexes), is_blocked=True, includes_unused=True

@@ -23,6 +23,7 @@ class Connectivity:
         """Those, and if they are on one host, the others that have no failed path to them."""
         self.needs_all_workers = False
         """Set for the final script code, which no other worker can run: servers leave instead."""
+        self._needs_first_worker = False
         self._membership = membership
         self._clock = clock
         self._failed_paths: list[tuple[Member, Member]] = []
@@ -34,6 +35,10 @@ class Connectivity:
     def is_settled(self) -> bool:
         """Whether all members had time to report the partition that the first one noticed."""
         return self._clock.has_elapsed(self._healthy_time, 1.25)
+
+    def require_first_worker(self) -> None:
+        """If worker 0 has failed paths, its servers leave instead of it, for this whole term."""
+        self._needs_first_worker |= any(_is_first_worker(item) for item, _ in self._failed_paths)
 
     def update_paths(self, servers: list[Member], generation: int) -> None:
         # A member that has just returned may still be reported, or report others, as unreachable.
@@ -58,7 +63,7 @@ class Connectivity:
         if not self._failed_paths:
             self._healthy_time = self._clock.now
         paths = self._failed_paths if self.is_settled else []
-        excluded = _cover_paths(paths, generation, self.needs_all_workers)
+        excluded = _cover_paths(paths, generation, self.needs_all_workers, self._needs_first_worker)
         usable = [member for member in servers if member not in excluded]
         replica_servers = self._add_replica_servers(usable, servers)
         if not usable or len(replica_servers) < REPLICA_COUNT:
@@ -133,8 +138,15 @@ def place_shards(
     return [placement[shard] for shard in range(shard_count)]
 
 
+def _is_first_worker(member: Member) -> bool:
+    return (member.peer.role, member.peer.index) == ("worker", 0)
+
+
 def _cover_paths(
-    paths: list[tuple[Member, Member]], generation: int, needs_all_workers: bool
+    paths: list[tuple[Member, Member]],
+    generation: int,
+    needs_all_workers: bool,
+    needs_first_worker: bool,
 ) -> list[Member]:
     """Return members whose removal leaves no failed path; of equals, those that host no shard."""
     neighbors: dict[Member, set[Member]] = {}
@@ -144,7 +156,8 @@ def _cover_paths(
 
     def get_priority(member: Member) -> tuple[int, bool, bool, int]:
         is_worker = member.peer.role == "worker"
-        path_count = 0 if is_worker and needs_all_workers else len(neighbors[member])
+        is_needed = needs_all_workers or (needs_first_worker and _is_first_worker(member))
+        path_count = 0 if is_worker and is_needed else len(neighbors[member])
         return path_count, is_worker, member.generation != generation, member.peer.index
 
     cover = []
