@@ -34,10 +34,10 @@ A source whose replay raises cannot show its earlier batches at all. An edited s
 
 **Cause.** The replay digests the same dicts, which the loop has changed since.
 
-**Fix.** The digest of a list's dict omits tensors with a `grad_fn`, which follow the weights (`annotated_batches` in tests/training/test_epoch_decisions.py).
-Their keys stay omitted: a model tester of this fix showed that a loop which detached a precomputed output was refused otherwise (`detached_batches`).
+**Failed attempt.** The digest of a list's dict omitted tensors with a `grad_fn`. That fixed this script, but a model tester of the fix showed that a loop which detached a precomputed output
+was then refused (`detached_batches` in tests/training/test_epoch_decisions.py). Remembering the omitted keys still failed with a new list in each epoch, so it was undone.
 
-**Open.** An added number or detached tensor cannot be told from changed data, and is refused (tests/known_issues/test_refused_restores.py).
+**Open.** A stored result, or an edit such as `clamp_()`, cannot be told from changed data, and is refused (tests/known_issues/test_refused_restores.py).
 
 ## Unseeded augmentations
 

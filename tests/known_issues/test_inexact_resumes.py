@@ -153,6 +153,20 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         offset.data += offset.grad
         offset.grad = None
 """
+REPLACED_BEST_WEIGHTS = """
+best_score, best_weights = -1.0, None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        for batch in trainer.iterate_batches(range(4)):
+            train_batch(batch)
+        if trainer.is_skipping:
+            continue
+        if epoch <= best_score:
+            break
+        if epoch > best_score:
+            best_score, best_weights = float(epoch), torch.ones(20_000)
+print(best_weights.sum())
+"""
 RANGE_AROUND_NEXT = """
 with ltps.torch.Trainer(model, optimizer) as trainer:
     batches = trainer.iterate_batches(range(12))
@@ -181,6 +195,7 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             NESTED_TOTALS.format(totals='{"train": {"loss": 0.0}}', keys="[split][name]"),
         ),
         create_case("gradient", "the repeated iteration recomputes it", TENSOR_GRADIENT),
+        create_case("best_weights", "they are compared at the restore", REPLACED_BEST_WEIGHTS),
         create_case("range", "the range starts again, with a warning", RANGE_AROUND_NEXT),
         create_case(
             "unused_index",

@@ -4,7 +4,7 @@ import pytest
 
 from ltps.worker.client import JobEndedError
 from tests.known_issues.support import create_case, mark_known_issue
-from tests.training.test_epoch_decisions import ANNOTATED_BATCHES, train_script
+from tests.training.test_epoch_decisions import train_script
 
 EARLY_STOPPED_PHASE = """
 state = {"best": 9}
@@ -51,11 +51,20 @@ def test_resume_passes_other_loops_than_the_first_run(tmp_path, script):
     assert actual == expected
 
 
-@mark_known_issue("the replay digests what the script has added to the list's batches")
-def test_resume_accepts_a_list_to_whose_batches_the_script_adds_a_number(tmp_path):
-    script = ANNOTATED_BATCHES.replace('model(batch["x"]) + epoch', "0.5")
+ANNOTATED_BATCHES = """
+batches = [{"x": torch.rand(1), "y": index} for index in range(5)]
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for batch in trainer.iterate_batches(batches):
+            batch["logits"] = model(batch["x"]) + epoch
+            train_batch(batch["y"])
+"""
+
+
+@mark_known_issue("the replay digests what the script has stored in the list's batches")
+def test_resume_accepts_a_list_whose_batches_the_script_changes(tmp_path):
     try:
-        steps = train_script(tmp_path, script, {7: "step_count"})
+        steps = train_script(tmp_path, ANNOTATED_BATCHES, {7: "step_count"})
     except ValueError as error:
         raise AssertionError(error) from None
     assert len(steps) == 15

@@ -229,14 +229,6 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         for batch in tqdm(trainer.iterate_batches(range(3)), disable=trainer.is_skipping):
             train_batch(batch)
 """
-ANNOTATED_BATCHES = """
-batches = [{"x": torch.rand(1), "y": index} for index in range(5)]
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for epoch in range(3):
-        for batch in trainer.iterate_batches(batches):
-            batch["logits"] = model(batch["x"]) + epoch
-            train_batch(batch["y"])
-"""
 DETACHED_BATCHES = """
 teacher = torch.nn.Linear(1, 1)
 batches = [{"target": teacher(torch.rand(1)), "y": index} for index in range(12)]
@@ -371,7 +363,6 @@ SCRIPTS = {
     "max_result": MAX_RESULT,
     "grown_variables": GROWN_VARIABLES,
     "disabled_progress_bar": DISABLED_PROGRESS_BAR,
-    "annotated_batches": ANNOTATED_BATCHES,
     "detached_batches": DETACHED_BATCHES,
     "flat_gradient": FLAT_GRADIENT,
     "growing_buffer": GROWING_BUFFER,

@@ -128,8 +128,6 @@ class LoaderAdapter:
         """Those that persistent processes have read since `process_states`; None if unknown."""
         self.is_persistent = options.get("persistent_workers", False)
         self._latest_process_states: ProcessStates = {}
-        self._result_keys: set[Any] = set()
-        """Of the fields that have had a `grad_fn`. The script may have detached them since."""
         self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
@@ -240,25 +238,15 @@ class LoaderAdapter:
         if self.is_map_style and self.is_persistent:
             batch, states = batch
             self._latest_process_states.update(states)
-        fields = self._omit_results(batch) if self.is_sequence else batch
         if not (self.first_batch_crcs or self.is_stateful):
-            self.first_batch_crcs = compute_field_crcs(fields) or (0,)
+            self.first_batch_crcs = compute_field_crcs(batch) or (0,)
         if self.is_map_style:
             contents = (self.digest.contents or Digest()).add_batch(batch)
             indices = self._clone._logged_sampler.digests.popleft()
             self.digest = dataclasses.replace(indices, contents=contents)
         else:
-            self.digest = self.digest.add_batch(fields)
+            self.digest = self.digest.add_batch(batch)
         return batch
-
-    def _omit_results(self, batch: Any) -> Any:
-        """A list keeps the outputs of the model that the script has added to its dicts."""
-        if type(batch) is not dict:
-            return batch
-        self._result_keys.update(
-            key for key, value in batch.items() if isinstance(value, torch.Tensor) and value.grad_fn
-        )
-        return {key: value for key, value in batch.items() if key not in self._result_keys}
 
     def reload_outer_batch(self, is_last: bool) -> Any:
         """Load the first or last batch of a map-style pass with other random numbers.
