@@ -9,7 +9,10 @@ or if worker 0's host rebooted before the first checkpoint.
 
 **Fix.** Such a generation waits for worker 0. If no process has that index, another host is asked to start one, as for an unread partition. The simulator's workers have equal values and no launcher, so it does not wait.
 
-**Regression.** At first, no host was asked for an index that none had had, so a run whose first site was down never started, as an independent model tester of the fix found. Index 0 is now requested then too.
+**Regression, open.** No host is asked for an index that none has had, so a new run whose first site is down exits with 5, as an independent model tester of the fix found
+(tests/known_issues/test_absent_first_site.py). Requesting index 0 then too was tried and undone: if that site was only 35 failure timeouts late, another site's host took the index and read
+its own local data twice, with the verdict `good`. Limiting the request to a global scope failed, since a DataLoader narrows the scope only after the first generation has started.
+
 A partition before the first checkpoint could also evict worker 0 and a shard's server, and the rollback then waited for good. The servers that worker 0 cannot reach now leave instead; only that tester's script checks this.
 
 **Rejected.** Comparing digests of the workers' values needs a new field in the control protocol, and cannot judge a worker 0 that has not declared its model.

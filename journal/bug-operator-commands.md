@@ -1,10 +1,9 @@
-# Commands that fail with standbys, requeues or frequent checkpoints (open)
+# Commands that fail with standbys or frequent checkpoints (open)
 
-**Found by** independent model testers of the operator's tools and of the core. No fix was tried: each came in the last hour, and needs a change of a record, of retention or of every host's start.
+**Found by** independent model testers of the operator's tools and of the core. No fix was tried: each needs a change of retention or of every host's start.
 
 | Symptom | Cause | What a fix needs |
 |---|---|---|
-| Restart ids a, b and a again discard the run of b | `RunRecord.restart_id` has only the last id | A list in the run's record and in each directory |
 | No host starts if a lost standby's name does not resolve | `_resolve_coordinators` requires every name | An entry without an address in the coordinators' list, and a rule for a host's own late name |
 | `ltps export` of a running job fails if the download outlasts the checkpoint's retention. By reading, so does an evaluation without `checkpoint.best_metric` | A download pins nothing, and pins apply only with that setting | Pins for all jobs, released when a client vanishes |
 

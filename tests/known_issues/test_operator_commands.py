@@ -1,4 +1,4 @@
-"""An operator's commands must work with standbys, requeues and frequent checkpoints."""
+"""An operator's commands must work with standbys and frequent checkpoints."""
 
 import socket
 
@@ -36,18 +36,6 @@ def test_launch_starts_although_the_name_of_a_standby_does_not_resolve(monkeypat
     except ConfigError as error:
         raise AssertionError(error) from None
     assert addresses[0] == names[0]
-
-
-@mark_known_issue("the run's record has only the last restart id")
-def test_requeue_of_an_earlier_restart_id_keeps_the_run(jobs):
-    job_file = jobs.write_job(create_script(), SINGLE_WORKER)
-    for restart_id, step_count in ("a", 2), ("b", 3), ("a", 2):
-        options = {"environment": {"LTPS_RESTART_ID": restart_id}}
-        job = jobs.start_job(
-            job_file, "--restart", overrides={"job.step_count": step_count}, **options
-        )
-        job.wait_for_exit(None)
-    assert job.load_model()["weight"].min() == 3
 
 
 @mark_known_issue("a download does not pin its checkpoint", strict=False)

@@ -1,5 +1,7 @@
 """Without a checkpoint, a generation starts from worker 0's values, also if it is absent."""
 
+import pytest
+
 from tests.launcher.scripts import create_script
 from tests.support.scripts import STOP_AT_MARKER, wait_while_running
 
@@ -45,10 +47,29 @@ def test_rollback_to_step_0_has_another_host_start_worker_0(jobs):
     assert job.load_model()["weight"].min() > PRETRAINED_VALUE
 
 
-def test_other_site_starts_worker_0_if_its_own_site_never_arrives(jobs):
-    settings = {"cluster.sites": ["a", "b"], "job.step_count": 3, "cluster.stall_timeout_s": 200}
-    job_file = jobs.write_job(SCRIPT, SETTINGS | settings | {"cluster.failure_timeout_s": 2})
-    options = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
-    job = jobs.start_node(job_file, "output", site="b", **options)
+def test_no_other_site_takes_index_0_of_a_loader_whose_host_is_late(jobs):
+    script = """
+        import os, torch, ltps.torch
+        model = torch.nn.Linear(2, 1, bias=False)
+        torch.nn.init.zeros_(model.weight)
+        batches = [torch.eye(2)["ab".index(os.environ["LOCAL_DATA"])]] * 5
+        with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=2.0)) as trainer:
+            for batch in trainer.iterate_batches(batches, epoch_count=1):
+                (-model(batch).sum()).backward()
+                trainer.step()
+    """
+    settings = {"cluster.sites": ["a", "b"], "cluster.failure_timeout_s": 2}
+    job_file = jobs.write_job(script, SETTINGS | settings | {"transport.encoding": "fp32"})
+
+    def start_host(site, **options):
+        options["environment"] = {"LOCAL_DATA": site}
+        return jobs.start_node(job_file, site, site=site, worker_count=1, **options)
+
+    job = start_host("b", run_coordinator=True, server_count=2)
+    job.wait_for_event("recovery_blocked", lambda event: "initial values" in event["reason"])
+    # A request for another worker would follow after 5 failure timeouts.
+    with pytest.raises(TimeoutError):
+        job.wait_for_event("node_joined", name="worker:0", timeout_s=20)
+    start_host("a")
     job.wait_for_exit()
-    assert job.load_model()["weight"].min() > PRETRAINED_VALUE
+    assert job.load_model()["weight"].tolist() == [[5, 5]]

@@ -101,6 +101,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     parent: ParentRun | None = None
     restart_id: str | None = None
     """Of the `--restart` that began the run."""
+    earlier_restart_ids: list[str] = []
+    """Of the runs that it has replaced. A requeue with one of them must not discard this run."""
     discarded_history_ids: list[str] = []
     """The runs that this and earlier restarts discarded. A store erases their checkpoints."""
     is_tentative: bool = False

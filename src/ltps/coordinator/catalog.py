@@ -165,11 +165,13 @@ class Catalog:
 
     def discard_runs(self, servers: list[Member], restart_id: str) -> None:
         """Make the next grant begin a new run, and erase every known one."""
+        earlier_ids = list(filter(None, [*self.run.earlier_restart_ids, self.run.restart_id]))
         reports = [report for member in servers for report in member.stores]
         self._discarded_ids.update(*(report.get_history_ids() for report in reports))
         self._discarded_ids.update(self._get_history_ids())
         self._forget_discarded_runs(servers)
         self.update_run(restart_id=restart_id, discarded_history_ids=sorted(self._discarded_ids))
+        self.update_run(earlier_restart_ids=earlier_ids)
 
     def discard_checkpoints(self, older_than: CheckpointId) -> None:
         """Prune unsaved checkpoints. No leader may have proposed a manifest for any of them."""

@@ -409,9 +409,7 @@ class JobController:
             if isinstance(error, InitialValuesPendingError):
                 self.cluster.connectivity.require_first_worker()
                 indexes = {member.peer.index for member in self._membership.get_members("worker")}
-                self._first_partition.check_partitions(
-                    list({0} - indexes), is_blocked=True, includes_unused=True
-                )
+                self._first_partition.check_partitions(list({0} - indexes), is_blocked=True)
 
     def _record_rollback(self, generation: RunningGeneration) -> None:
         base = self._catalog.record.base if self._catalog.record else None

@@ -336,6 +336,15 @@ class RunTracker:
         if restart_id is None:
             self._refuse_restarting_hosts()
         elif self.request.would_discard_run(catalog.run.restart_id):
+            if not all(map(self.request.would_discard_run, catalog.run.earlier_restart_ids)):
+                reason = (
+                    f"--restart has already begun a run with restart id {restart_id!r}, which a "
+                    "later --restart has replaced; omit --restart to resume the later run, or set "
+                    "a new LTPS_RESTART_ID to discard it"
+                )
+                raise JobError.from_outcome(
+                    Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
+                )
             self.check_warm_start()
             catalog.discard_runs(servers, restart_id)
             catalog.update_run(is_tentative=bool(catalog.run.discarded_history_ids))

@@ -24,10 +24,7 @@ class UnreadPartitionMonitor:
         self._additional_counts: Counter[Member] = Counter()
         """By launcher: the workers that it has started on request."""
 
-    def check_partitions(
-        self, unread: list[int], is_blocked: bool, includes_unused: bool = False
-    ) -> None:
-        """`includes_unused`: also request the indexes that no host has had."""
+    def check_partitions(self, unread: list[int], is_blocked: bool) -> None:
         config, now = self._cluster.config, self._cluster.clock.now
         self._start_times = {index: self._start_times.get(index, now) for index in unread}
         self._request_times = {index: self._request_times.get(index, now) for index in unread}
@@ -49,9 +46,9 @@ class UnreadPartitionMonitor:
         # A DataLoader binds a partition to a worker index, but only the configuration to a host.
         if due and config.data.scope != "worker":
             self._request_times.update(dict.fromkeys(due, now))
-            self._request_workers(due, includes_unused or self._has_training_ended)
+            self._request_workers(due)
 
-    def _request_workers(self, partitions: set[int], includes_unused: bool) -> None:
+    def _request_workers(self, partitions: set[int]) -> None:
         """For each partition without a process, ask a host that can start one more worker.
 
         The partition's site comes first, and then the host with the fewest workers.
@@ -74,7 +71,7 @@ class UnreadPartitionMonitor:
             for record in membership.indexes.get_persistent_records()
             if record.slot.role == "worker"
         }
-        if not includes_unused:  # The host of an unused index may still be starting.
+        if not self._has_training_ended:  # The host of an unused index may still be starting.
             partitions &= previous_slots.keys()
         sites = membership.indexes.get_partition_sites()
         for index in sorted(partitions):
