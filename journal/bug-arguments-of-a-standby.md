@@ -12,6 +12,6 @@ A standby that adopts a running job does not compare them, since `RunAdmission` 
 **Rejected.** Recording the arguments by coordinator changes the stored record.
 
 **Cost.** With standbys and a global `data.scope`, a resume no longer notices that the leader has taken the arguments of another host's workers. With another scope, the partitions' binding still refuses that.
-A coordinator's host without workers whose arguments neither a worker nor the earlier leader has had still cannot lead a resume without `--resume`.
+A coordinator's host without workers whose arguments neither a worker nor the earlier leader has had still cannot lead a resume without `--resume`, nor could a standby in a run of release 0.3 (open: tests/known_issues/test_coordinator_hosts.py).
 
 **Tests.** tests/recovery/test_standby_commands.py.

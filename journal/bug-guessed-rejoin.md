@@ -62,4 +62,4 @@ steps that a rollback had undone. The summary now records their steps, and the r
 ## Tests
 
 `tests/training/test_random_faults.py` compares the export of a drawn loop under a drawn fault with that of the same job without
-the fault. `tests/simulation/test_sequential_steps.py` covers lost leaders, and a first change of state during an absence.
+the fault. Seeds 4000 to 4299 all pass on 24e0463. `tests/simulation/test_sequential_steps.py` covers lost leaders, and a first change of state during an absence.

@@ -124,7 +124,7 @@ Two independent model reviewers read them. No seed or numeric tolerance changed,
 | `test_stores_of_diverged_branches_are_refused` | It uses completed branches | An interrupted branch is now accepted |
 
 `test_no_loop_makes_a_system_call_on_a_file` failed once: a server needs 15 s to start under strace, and the test drained a host before the killed server had returned, which ltps rightly refused.
-It now waits for that server. No reviewer has read this added line.
+It now waits for that server.
 
 ## A search for intermittent failures in 24e0463
 
@@ -136,3 +136,7 @@ No limit, workload, seed or assertion changed:
 | test_etcd_records.py, `test_host_that_never_receives_the_result...`, `test_past_and_future_stop_times...` | The import of PyTorch counted toward 10 s or 20 s; the last two had failed under load | The launchers import it before their timers start (tests/support/preloading.py) |
 | test_leaderless_exits.py, `test_only_shard_leaves_a_hung_disk` | They read one process's events after waiting only for another's. Found by reading | They wait for the event |
 | `test_worker_on_a_spare_host_causes_no_duplicate_finding` | The wait ignored a successor that started before the test read the clock. Found by reading | It reads the clock before the kill |
+
+Two independent model testers read these changes, the others since 24e0463, and those of 16f7c52, 58f53d7 and 24e0463. Only 58f53d7 is less strict: it removed a case with the fix that it undid,
+which is now a known issue. Since 16f7c52, no test has a disk regain a dropped vote. They also accepted two new allowances of `ltps verify`, by reading alone:
+a replica whose server's log is absent counts as unconfirmed, and a generation without its coordinator's log has no comparison of receipts.

@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.addresses import LOOPBACK_HOST
 from tests.launcher.scripts import EVALUATION_SCRIPT, create_script
 from tests.recovery.support import isolate, set_faults
 from tests.support.etcd import EtcdCluster
+from tests.support.ports import find_free_tcp_port
 from tests.support.scripts import (
     STOP_AT_MARKER,
     create_disk_faults,
@@ -36,7 +37,7 @@ def write_job(jobs, etcd, settings, in_step=""):
 
 
 def create_address():
-    return f"{LOOPBACK_HOST}:{find_free_port()}"
+    return f"{LOOPBACK_HOST}:{find_free_tcp_port()}"
 
 
 def start_coordinators(jobs, job_file, leader_options=TRAINING_ROLES, **standby_options):

@@ -1,0 +1,24 @@
+"""Which ends of the failed paths leave the job."""
+
+from unittest.mock import Mock
+
+from ltps.coordinator.placement import Connectivity
+
+
+def create_member(role, index, unreachable_servers=()):
+    member = Mock(generation=1, is_responsive=True)
+    member.peer.role, member.peer.index, member.slot.host_id = role, index, f"host-{index}"
+    member.heartbeat.unreachable_servers = list(unreachable_servers)
+    return member
+
+
+def test_server_leaves_instead_of_worker_0_while_its_initial_values_are_required():
+    servers = [create_member("server", index) for index in range(3)]
+    members = [*servers, create_member("worker", 0, unreachable_servers=[1])]
+    connectivity = Connectivity(Mock(members=dict(enumerate(members))), Mock())
+    connectivity.update_paths(servers, generation=1)
+    assert connectivity.usable_servers == servers
+
+    connectivity.require_first_worker()
+    connectivity.update_paths(servers, generation=1)
+    assert connectivity.usable_servers == [servers[0], servers[2]]
