@@ -10,6 +10,7 @@
 They are further keys of that dict, so the format is unchanged.
 
 **Failed attempt.** Assigning `parameter.grad` separated it from a flat buffer that the script zeroed, as an independent model tester of the fix showed. Unread gradients also displaced other results, so they are now selected last. A gradient is now copied in place (`flat_gradient` in tests/training/test_epoch_decisions.py).
+Another tester found that an `Optimizer` subclass without `param_groups` raised in the first step; its gradients are now left alone (`wrapped_optimizer`).
 
 **Cost.** One or two copies of those gradients per step; none for a script without such an optimizer.
 

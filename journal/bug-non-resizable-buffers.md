@@ -8,4 +8,6 @@
 
 **Fix.** It converts only non-empty tensors that share a storage, if one of them is trained.
 
-**Test.** `growing_buffer` in tests/training/test_epoch_decisions.py.
+A tester of this fix found the same error after a restore, for a tensor in `state` and a non-persistent buffer: safetensors returns a non-resizable storage. A restore now copies it once.
+
+**Tests.** `growing_buffer` and `growing_state` in tests/training/test_epoch_decisions.py.

@@ -22,4 +22,4 @@ Six loaders, three of which did not reset themselves, ran in three kinds of loop
 
 **Fix.** An empty pass differs from the undone one, so the script runs again.
 
-**Tests.** The last four of tests/training/test_epoch_decisions.py.
+**Tests.** `test_loader_whose_iter_resets_and_returns_it_is_accepted` and the next three in tests/training/test_epoch_decisions.py.

@@ -8,6 +8,6 @@
 | An LSTM's `self.hidden`, a tuple that each epoch sets to `None`, after a rollback to an epoch's start | Not traced. A single tensor in its place is restored |
 | The gradients of an optimizer in `state` that steps every n-th iteration | A checkpoint has them only [for a repeated iteration](bug-local-gradients.md), so those of the undone steps count twice |
 
-**State.** No fix was tried, for lack of time to test one: each earlier widening of the restored values broke other scripts.
+**State.** No fix was tried: each earlier widening of the restored values broke other scripts.
 
 **Test.** `test_rollback_trains_the_same_steps` in tests/known_issues/test_inexact_resumes.py.

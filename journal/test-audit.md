@@ -140,3 +140,4 @@ No limit, workload, seed or assertion changed:
 Two independent model testers read these changes, the others since 24e0463, and those of 16f7c52, 58f53d7 and 24e0463. Only 58f53d7 is less strict: it removed a case with the fix that it undid,
 which is now a known issue. Since 16f7c52, no test has a disk regain a dropped vote. They also accepted two new allowances of `ltps verify`, by reading alone:
 a replica whose server's log is absent counts as unconfirmed, and a generation without its coordinator's log has no comparison of receipts.
+A third found two more: d277e6d and 047aeaf each undid a fix, and made its test an expected failure.

@@ -248,6 +248,24 @@ with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
         train_batch(other.weight.item())
         state["optimizer"].step()
 """
+GROWING_STATE = """
+state = {"scales": torch.ones(1)}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        state["scales"].resize_(batch + 1).fill_(batch)
+        train_batch(state["scales"].sum().item())
+"""
+WRAPPED_OPTIMIZER = """
+class Wrapper(torch.optim.Optimizer):
+    def __init__(self, inner):
+        self.state_dict, self.load_state_dict = inner.state_dict, inner.load_state_dict
+
+other = torch.nn.Linear(1, 1)
+state = {"optimizer": Wrapper(torch.optim.SGD(other.parameters(), 0.1))}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        train_batch(batch)
+"""
 GROWING_BUFFER = """
 model.register_buffer("scales", torch.ones(1))
 with ltps.torch.Trainer(model, optimizer) as trainer:
@@ -366,6 +384,8 @@ SCRIPTS = {
     "detached_batches": DETACHED_BATCHES,
     "flat_gradient": FLAT_GRADIENT,
     "growing_buffer": GROWING_BUFFER,
+    "growing_state": GROWING_STATE,
+    "wrapped_optimizer": WRAPPED_OPTIMIZER,
     "scheduler_argument": SCHEDULER_ARGUMENT,
     "model_method": MODEL_METHOD,
     "other_scheduler": OTHER_SCHEDULER,

@@ -116,7 +116,7 @@ class LocalState:
             f"state[{name!r}].param_groups[{group_index}]['params'][{index}]": parameter
             for name, value in entries.items()
             if isinstance(value, Optimizer) and id(value) not in self._managed_ids
-            for group_index, group in enumerate(value.param_groups)
+            for group_index, group in enumerate(getattr(value, "param_groups", ()))
             for index, parameter in enumerate(group["params"])
         }
 

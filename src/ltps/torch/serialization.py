@@ -111,7 +111,7 @@ def _build_tree(value: Any, path: str) -> Any:
 def _parse_tree(tree: Any) -> Any:
     match tree:
         case [_Tag.TENSOR, data]:
-            return safetensors.torch.load(data)["value"]
+            return safetensors.torch.load(data)["value"].clone()  # With a resizable storage.
         case [_Tag.TENSOR_BYTES, dtype_name, shape, data]:
             tensor = torch.empty(shape, dtype=getattr(torch, dtype_name))
             tensor.view(-1).view(torch.uint8).numpy()[:] = np.frombuffer(data, np.uint8)
