@@ -38,8 +38,8 @@ from ltps.link.message_codec import decode_message, encode_message
 from ltps.logs.exchange_events import StepClosed
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
 from ltps.tensors.shard_state import ShardState
-from ltps.torch.model_spec import describe_model
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.schedule import Schedule
 from ltps.workloads import train
 from ltps.workloads.model import TABLE_NAME
 

@@ -11,7 +11,7 @@ from safetensors.numpy import load_file
 
 import ltps
 from benchmarks import testbed
-from ltps.torch.overlap.splitter import MAX_TORCH_VERSION, MIN_TORCH_VERSION
+from ltps.torch.model.overlap.splitter import MAX_TORCH_VERSION, MIN_TORCH_VERSION
 from tests.launcher.scripts import create_script
 from tests.support.jobs import TIMEOUT_S
 from tests.support.requirements import is_version_allowed

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from ltps.tensors.model import ModelSpec, ParameterSpec
-from ltps.torch.replica import ModelReplica
+from ltps.torch.model.replica import ModelReplica
 
 TABLE_COUNT, ROW_COUNT = 4, 100_000
 

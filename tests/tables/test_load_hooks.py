@@ -4,7 +4,7 @@ from torch import nn
 
 from ltps.config.schema import JobSection
 from ltps.tensors.model import ModelSpec
-from ltps.torch.initial_values import collect_initial_values
+from ltps.torch.model.initial_values import collect_initial_values
 
 
 def scale_weight(module, state_dict, prefix, *_):

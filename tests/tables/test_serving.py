@@ -16,7 +16,7 @@ from ltps.torch import (
     normal_initializer,
     uniform_initializer,
 )
-from ltps.torch.remote_table import RemoteTable
+from ltps.torch.model.remote_table import RemoteTable
 from tests.tables.scripts import chained_nights
 from tests.tables.test_dynamic_embedding import IDS, train_table
 from tests.tables.test_nights import load_export

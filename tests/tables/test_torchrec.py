@@ -5,10 +5,10 @@ from torch.testing import assert_close
 
 from ltps.checkpoint.export import find_newest_checkpoint
 from ltps.torch import uniform_initializer
-from ltps.torch.dense_embeddings import describe_large_embeddings
-from ltps.torch.model_spec import describe_model
-from ltps.torch.replica import ModelReplica
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.dense_embeddings import describe_large_embeddings
+from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.replica import ModelReplica
+from ltps.torch.model.schedule import Schedule
 from tests.tables.scripts import torchrec_model
 from tests.tables.test_nights import load_export
 from tests.training.settings import EXACT_MODE

@@ -10,9 +10,9 @@ import numpy as np
 from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
-from ltps.torch.loader_history import needs_full_replay
-from ltps.torch.loop_draws import skipped_validation_flags
-from ltps.torch.loop_replay import replay_flags
+from ltps.torch.data.loader_history import needs_full_replay
+from ltps.torch.restore.loop_draws import skipped_validation_flags
+from ltps.torch.restore.loop_replay import replay_flags
 from ltps.worker import client as client_module
 from ltps.worker.client import ScriptRestart
 from ltps.worker.epoch_calls import watch_classes

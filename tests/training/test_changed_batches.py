@@ -10,7 +10,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import ExitCode
-from ltps.torch import function_replay
+from ltps.torch.data import function_replay
 from tests.support.scripts import SINGLE_WORKER, write_job
 from tests.training.scripted_client import ScriptedClient
 from tests.training.test_loader_positions import open_trainer

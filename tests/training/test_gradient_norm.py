@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from ltps.torch.gradient_norm import NormResults
+from ltps.torch.model.gradient_norm import NormResults
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """

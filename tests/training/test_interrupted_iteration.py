@@ -11,7 +11,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import ltps
-from ltps.torch import loop_state
+from ltps.torch.restore import loop_state
 from tests.support.scripts import SINGLE_WORKER, STOP_SIGNAL, run_until_interruption, write_job
 from tests.training.scripted_client import ScriptedClient
 

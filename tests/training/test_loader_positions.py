@@ -10,7 +10,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 import ltps
 from ltps.exchange.assignment import WorkerState
-from ltps.torch.serialization import encode_tensors, encode_value
+from ltps.torch.restore.serialization import encode_tensors, encode_value
 from ltps.worker.client import WorkerClient
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import ITEMS, Augmented, Case, ChunkShuffler

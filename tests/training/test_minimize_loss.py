@@ -20,7 +20,7 @@ from torch.utils.data import DataLoader
 
 from ltps.logs.training_events import OverlapMeasured
 from ltps.torch import DynamicEmbedding, Trainer
-from ltps.torch.overlap import graph, splitter
+from ltps.torch.model.overlap import graph, splitter
 from ltps.workloads.padding import add_padding
 from tests.training.scripted_client import ScriptedClient
 

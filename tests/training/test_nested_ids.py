@@ -4,9 +4,9 @@ import pytest
 import torch
 from torch import nn
 
-from ltps.torch.model_spec import describe_model
-from ltps.torch.replica import ModelReplica
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.replica import ModelReplica
+from ltps.torch.model.schedule import Schedule
 
 OFFSETS = torch.tensor([0, 1, 1, 5])
 IDS = torch.nested.nested_tensor_from_jagged(torch.tensor([7, 2, 7, 0, 4]), OFFSETS)

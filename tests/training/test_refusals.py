@@ -10,9 +10,9 @@ from torch.optim import lr_scheduler
 
 from ltps.tensors.layout import Layout
 from ltps.torch import normal_initializer
-from ltps.torch.model_spec import describe_model
-from ltps.torch.replica import ModelReplica
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.replica import ModelReplica
+from ltps.torch.model.schedule import Schedule
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-from ltps.torch.remote_table import RemoteTable
+from ltps.torch.model.remote_table import RemoteTable
 
 
 def convert_module(module):

@@ -15,8 +15,8 @@ import tqdm
 from torch.utils.data import DataLoader, Dataset, IterableDataset, get_worker_info
 
 from ltps.exchange.assignment import WorkerState
-from ltps.torch.batch_digest import Digest
-from ltps.torch.serialization import decode_value, encode_value
+from ltps.torch.data.batch_digest import Digest
+from ltps.torch.restore.serialization import decode_value, encode_value
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import ITEMS, ChunkShuffler, Wrapper
 from tests.training.test_loader_positions import open_trainer, train_samples

@@ -2,7 +2,7 @@ import pytest
 import torch
 from torch import optim
 
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.schedule import Schedule
 from tests.training.scripts.feature_cases import SCHEDULERS, STEP_COUNT
 
 

@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader
 from ltps.exchange.assignment import WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.torch import Trainer, constant_initializer
-from ltps.torch.serialization import decode_value, encode_value
+from ltps.torch.restore.serialization import decode_value, encode_value
 from tests.training.scripted_client import ScriptedClient
 
 EPOCH_COUNT, EPOCH_LENGTH = 4, 3

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 import torch
 
-from ltps.torch.serialization import decode_value, encode_value
+from ltps.torch.restore.serialization import decode_value, encode_value
 
 
 def test_values_keep_their_types():

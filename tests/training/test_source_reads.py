@@ -9,7 +9,7 @@ import pytest
 import torch
 from torch.utils.data import DataLoader
 
-from ltps.torch import random_log
+from ltps.torch.data import random_log
 from tests.support.scripts import SINGLE_WORKER, assert_equals_pytorch, write_job
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import DRAWS, Case

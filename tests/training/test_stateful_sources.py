@@ -8,7 +8,7 @@ from torch.utils.data import DistributedSampler, IterableDataset, RandomSampler
 from torchdata.nodes import Batcher, Loader, SamplerWrapper
 from torchdata.stateful_dataloader import StatefulDataLoader
 
-from ltps.torch.loader_replay import ReplayMismatchError
+from ltps.torch.data.loader_replay import ReplayMismatchError
 from tests.training.scripted_client import ScriptedClient
 from tests.training.test_loader_positions import train_samples
 from tests.training.test_verified_restores import assert_exact_restores, loop_over

@@ -9,7 +9,7 @@ import torch
 from torch.utils.data import DataLoader
 
 from ltps.config.loading import ConfigError
-from ltps.torch import loader_history
+from ltps.torch.data import loader_history
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import Case
 from tests.training.test_loader_positions import open_trainer

@@ -1,4 +1,4 @@
-"""Forwards one worker's buffers to the workers that validate with them; see torch/validation.py."""
+"""Forwards one worker's buffers to the workers that validate with them; see torch/validation/."""
 
 from collections.abc import Collection
 

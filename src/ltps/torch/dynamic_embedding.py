@@ -11,9 +11,9 @@ from torch.nn import functional
 
 from ltps.tensors.model import DynamicOptions, Initializer, ParameterSpec, SeededInitializer
 from ltps.torch.initializers import check_initializer, normal_initializer
-from ltps.torch.local_table import LocalTable
-from ltps.torch.remote_table import RemoteWeight
-from ltps.torch.tracing import refuse_tracing
+from ltps.torch.model.local_table import LocalTable
+from ltps.torch.model.remote_table import RemoteWeight
+from ltps.torch.model.tracing import refuse_tracing
 
 _DEFAULT_INITIALIZER = normal_initializer(std=0.01)
 """Smaller than `nn.Embedding`'s, because a model also serves the ids that it never trained."""

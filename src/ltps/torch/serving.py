@@ -12,7 +12,7 @@ from torch.nn import functional
 
 from ltps.tensors.row_kernels import compute_quantiles, derive_key
 from ltps.torch.dynamic_embedding import DynamicEmbeddingBag, DynamicModule
-from ltps.torch.remote_table import RemoteWeight
+from ltps.torch.model.remote_table import RemoteWeight
 
 M = TypeVar("M", bound=nn.Module)
 

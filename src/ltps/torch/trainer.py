@@ -18,26 +18,26 @@ from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
-from ltps.torch.batches import GetIds, RowPrefetcher
-from ltps.torch.clipped_gradients import ClippedGradients
-from ltps.torch.dense_embeddings import describe_large_embeddings
-from ltps.torch.gradient_edits import GradientMonitor
-from ltps.torch.initial_values import collect_initial_values, update_dense_values
+from ltps.torch.data.batches import GetIds, RowPrefetcher
 from ltps.torch.job_client import open_client
-from ltps.torch.local_state import LocalState, Stateful, UserState
-from ltps.torch.loop_counters import BatchIterator, LoopCounters
-from ltps.torch.loop_draws import record_validation
-from ltps.torch.metric_averaging import MetricAverager
-from ltps.torch.model_spec import describe_model
-from ltps.torch.overlap.splitter import BackwardSplitter
-from ltps.torch.parameter_audit import ParameterAudit, get_parameter_names
-from ltps.torch.replica import ModelReplica
-from ltps.torch.schedule import Schedule
-from ltps.torch.script_optimizers import adopt_backward_optimizers
+from ltps.torch.model.clipped_gradients import ClippedGradients
+from ltps.torch.model.dense_embeddings import describe_large_embeddings
+from ltps.torch.model.gradient_edits import GradientMonitor
+from ltps.torch.model.initial_values import collect_initial_values, update_dense_values
+from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.overlap.splitter import BackwardSplitter
+from ltps.torch.model.parameter_audit import ParameterAudit, get_parameter_names
+from ltps.torch.model.replica import ModelReplica
+from ltps.torch.model.schedule import Schedule
+from ltps.torch.model.script_optimizers import adopt_backward_optimizers
+from ltps.torch.restore.local_state import LocalState, Stateful, UserState
+from ltps.torch.restore.loop_counters import BatchIterator, LoopCounters
+from ltps.torch.restore.loop_draws import record_validation
 from ltps.torch.training_loop import TrainingLoop
-from ltps.torch.validated_buffers import ValidatedBuffers
-from ltps.torch.validated_weights import ValidatedWeights
-from ltps.torch.validation import ValidationMonitor
+from ltps.torch.validation.metric_averaging import MetricAverager
+from ltps.torch.validation.monitor import ValidationMonitor
+from ltps.torch.validation.validated_buffers import ValidatedBuffers
+from ltps.torch.validation.validated_weights import ValidatedWeights
 from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.child_processes import read_inherited_job
 from ltps.worker.client import JobEndedError

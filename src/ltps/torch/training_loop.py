@@ -8,15 +8,15 @@ from typing import Any
 
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.torch.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
-from ltps.torch.loader_adapter import estimate_length
-from ltps.torch.loader_source import LoaderSource
-from ltps.torch.local_state import LocalState
-from ltps.torch.loop_counters import LoopCounters
-from ltps.torch.loop_replay import MAX_LOGGED_LOOP_COUNT
-from ltps.torch.replica import ModelReplica
-from ltps.torch.schedule import Schedule
-from ltps.torch.serialization import decode_value
+from ltps.torch.data.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
+from ltps.torch.data.loader_adapter import estimate_length
+from ltps.torch.data.loader_source import LoaderSource
+from ltps.torch.model.replica import ModelReplica
+from ltps.torch.model.schedule import Schedule
+from ltps.torch.restore.local_state import LocalState
+from ltps.torch.restore.loop_counters import LoopCounters
+from ltps.torch.restore.loop_replay import MAX_LOGGED_LOOP_COUNT
+from ltps.torch.restore.serialization import decode_value
 from ltps.torch.worker_steps import WorkerSteps, fail_job
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart

@@ -12,15 +12,15 @@ from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
 from ltps.tensors.layout import Ids
-from ltps.torch.batches import Batch, BatchSource, DataEnd, RowPrefetcher
+from ltps.torch.data.batches import Batch, BatchSource, DataEnd, RowPrefetcher
+from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
-from ltps.torch.gradient_norm import NormResults
-from ltps.torch.loader_source import LoaderSource
-from ltps.torch.local_state import LocalState
-from ltps.torch.loop_state import LoopState
-from ltps.torch.random_state import GeneratorSet, States
-from ltps.torch.replica import ModelReplica, estimate_norm
-from ltps.torch.schedule import Schedule
+from ltps.torch.model.gradient_norm import NormResults
+from ltps.torch.model.replica import ModelReplica, estimate_norm
+from ltps.torch.model.schedule import Schedule
+from ltps.torch.restore.local_state import LocalState
+from ltps.torch.restore.loop_state import LoopState
+from ltps.torch.restore.random_state import GeneratorSet, States
 from ltps.worker.client import JobEndedError, WorkerClient
 from ltps.worker.node import StepStart
 

@@ -1,0 +1,1 @@
+"""Batch sources, and their positions in the data."""

@@ -1,0 +1,170 @@
+"""A worker's view of the model: dense parameters in the snapshot, tables on the shards."""
+
+import contextlib
+import math
+from collections.abc import Callable
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from ltps.exchange.push.worker_gradient import Gradient
+from ltps.tensors.layout import Ids, Layout, Values
+from ltps.tensors.model import ModelSpec
+from ltps.torch.model.dense_embeddings import find_torchrec_tables
+from ltps.torch.model.dense_parameters import DenseParameters
+from ltps.torch.model.id_prediction import IdPredictor
+from ltps.torch.model.module_names import get_owner
+from ltps.torch.model.nested_ids import support_nested_ids
+from ltps.torch.model.remote_table import RemoteTable
+from ltps.torch.model.table_aliases import get_trained_tables, invalidate_aliases
+
+_NORM_SAMPLE_ROW_COUNT = 256
+
+
+class ModelReplica:
+    def __init__(
+        self, model: nn.Module, spec: ModelSpec, pull_rows: Callable[[str, Ids], Values]
+    ) -> None:
+        """Convert the tables of `model` in place, which releases their storage."""
+        self.tables: dict[str, RemoteTable] = {}
+        self.pushed_tables: set[str] = set()
+        """Those whose gradient of this step has left before the others."""
+        self.pushed_weights: set[Tensor] = set()
+        """Those whose `view_dense_gradients` have followed these tables' gradients."""
+        self.on_reset: Callable[[], None] = lambda: None
+        self._parameters = list(model.parameters())
+        self._dense_parameters: dict[str, Tensor] = {}
+        self._dense: DenseParameters | None = None
+        # The script did not ask for these to become tables, so its other uses must keep working.
+        readable_weights = find_torchrec_tables(model)
+        invalidate_aliases(get_trained_tables(model, spec))
+        for parameter_spec in spec.parameters:
+            name = parameter_spec.name
+            parameter = model.get_parameter(name)
+            if parameter.is_meta:
+                _move_to_cpu(parameter)
+            if parameter_spec.is_table:
+                self.tables[name] = RemoteTable(
+                    name,
+                    parameter,
+                    pull_rows,
+                    parameter_spec.norm_limit,
+                    is_dynamic=parameter_spec.dynamic is not None,
+                    is_readable=parameter in readable_weights,
+                )
+                for alias in (name, *parameter_spec.aliases):
+                    owner = get_owner(model, alias)
+                    # A lookup performs network I/O, so torch.compile must not trace it.
+                    owner.forward = torch.compiler.disable(support_nested_ids(owner.forward))
+            else:
+                self._dense_parameters[name] = parameter
+        self.has_readable_tables = any(table.is_readable for table in self.tables.values())
+        self.predictor = IdPredictor(self.tables.values())
+        self.clear_gradients()
+
+    def begin_batch(self, batch: object, predicted_ids: dict[str, Ids]) -> None:
+        if self._dense:
+            self._dense.load_deferred_values()
+        self.predictor.observe_batch(batch)
+        for name, ids in predicted_ids.items():
+            self.tables[name].announce_ids(ids)
+
+    def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
+        self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
+
+    def record_published_values(self) -> None:
+        if self._dense:
+            self._dense.record_published_values()
+
+    def keep_swapped_values(self) -> contextlib.AbstractContextManager[None]:
+        return self._dense.keep_swapped_values() if self._dense else contextlib.nullcontext()
+
+    def has_earlier_version(self) -> bool:
+        return self._dense is not None and self._dense.has_earlier_version()
+
+    def has_other_values(self) -> bool:
+        return self._dense is not None and self._dense.has_other_values()
+
+    def check_unmodified(self, is_final: bool = False) -> None:
+        if self._dense:
+            self._dense.check_unmodified(is_final)
+        for table in self.tables.values():
+            table.check_unmodified()
+
+    def reset_step(self) -> None:
+        self.on_reset()
+        self.pushed_tables.clear()
+        self.pushed_weights.clear()
+        torch.clear_autocast_cache()
+        self.predictor.release_batch()
+        self.clear_gradients()
+        for table in self.tables.values():
+            table.reset_rows()
+        if self._dense:
+            self._dense.trim_heap()
+
+    def has_gradients(self) -> bool:
+        has_dense = any(item.grad is not None for item in self._dense_parameters.values())
+        return has_dense or bool(self.collect_row_gradients())
+
+    def clear_gradients(self) -> None:
+        for parameter in self._parameters:
+            parameter.grad = None
+
+    def collect_gradient(self) -> Gradient:
+        """Return the accumulated gradient. Its arrays are valid until the next backward pass."""
+        if self._dense is None:
+            raise RuntimeError("no step has started")
+        if not self.pushed_tables:  # No code of the script has run since the check before that.
+            self.check_unmodified()
+        rows, values, views = self._dense.pack_gradients(self.pushed_weights)
+        tables = self.collect_row_gradients()
+        return Gradient(rows, values, tables, views)
+
+    def view_dense_gradients(self, weights: list[Tensor]) -> list[tuple[int, Values]]:
+        return self._dense.view_gradients(weights) if self._dense else []
+
+    def collect_row_gradients(self) -> dict[str, tuple[Ids, Values]]:
+        return {
+            name: gradient
+            for name, table in self.tables.items()
+            if name not in self.pushed_tables and (gradient := table.get_gradient()) is not None
+        }
+
+    @torch.no_grad()
+    def compute_gradient_norms(self, norm_type: float) -> dict[str, float]:
+        """Return the norm of each gradient that exists, by the name of its parameter."""
+        gradients = {
+            name: item.grad.to_dense()
+            for name, item in self._dense_parameters.items()
+            if item.grad is not None
+        }
+        for name, table in self.tables.items():
+            if (rows := table.get_gradient()) is not None:
+                gradients[name] = torch.from_numpy(rows[1])
+        return {
+            name: float(torch.linalg.vector_norm(item, norm_type))
+            for name, item in gradients.items()
+            if item.numel()
+        }
+
+
+def _move_to_cpu(parameter: nn.Parameter) -> None:
+    """Give a meta-device parameter one value of storage. It keeps its hooks and attributes."""
+    other = nn.Parameter(torch.zeros(()).expand(parameter.shape), parameter.requires_grad)
+    torch.utils.swap_tensors(parameter, other)
+    vars(parameter).update(vars(other))
+    for name in ("_backward_hooks", "_post_accumulate_grad_hooks"):
+        if (hooks := getattr(parameter, name)) is not None:
+            setattr(parameter, name, hooks)  # Registers them with the new storage.
+
+
+def estimate_norm(gradient: Gradient) -> float:
+    """Estimate the 2-norm of `gradient` from evenly spaced rows, in constant time."""
+    total = 0.0
+    parts = [*gradient.dense_views, *gradient.tables.values()]
+    for values in (gradient.dense_values, *(part[1] for part in parts)):
+        stride = len(values) // _NORM_SAMPLE_ROW_COUNT + 1
+        total += stride * np.square(values[::stride], dtype=np.float64).sum()
+    return math.sqrt(total)

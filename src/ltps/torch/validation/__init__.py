@@ -1,0 +1,1 @@
+"""Validation within a training script, and its metrics."""
