@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ltps.config.schema import JobConfig
+from ltps.flow.interfaces import Flows
 from ltps.logs.base import EventSink
 
 T = TypeVar("T")
@@ -194,3 +195,5 @@ class NodeContext:
     """The process through which a worker exchanges its gradients and parameters, if any."""
     previous_index: int | None = None
     """That of a worker's last process on this host, if only some hosts can read its partition."""
+    flows: Flows | None = None
+    """Of a server, worker or relay that uses the bucket exchange; its node is a PayloadHandler."""

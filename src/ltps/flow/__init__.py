@@ -1,0 +1,1 @@
+"""Large messages over lossy datagrams: the transport of the bucket exchange."""

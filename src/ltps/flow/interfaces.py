@@ -1,0 +1,84 @@
+"""The boundary between the bucket exchange and what carries its payloads.
+
+All methods are called on the node's thread, except `allocate_payload`. None blocks or calls back.
+"""
+
+import os
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    from ltps.link.interfaces import Peer, PeerId
+
+Payload = NDArray[np.uint8]
+"""Contiguous and aligned to 16 bytes. It stays valid while it or a view is referenced."""
+
+PRIORITY_COUNT = 64
+
+
+def is_bucket_exchange_selected() -> bool:
+    """Return whether this process uses `ltps.buckets`. All processes of a job must agree.
+
+    It gives shorter steps. It is off because it does not yet cover every failure and option that
+    `ltps.exchange` does; set the variable to develop it. See journal/bucket-exchange.md.
+    """
+    return os.environ.get("LTPS_EXCHANGE") == "buckets"
+
+
+@dataclass(frozen=True, slots=True)
+class PartialPayload:
+    """Chunk i is `payload[i * chunk_size : (i + 1) * chunk_size]`; absent chunks are undefined."""
+
+    payload: Payload
+    chunk_size: int
+    is_received: NDArray[np.bool_]
+
+
+@dataclass(frozen=True, slots=True)
+class ChunkCounts:
+    """Of one payload."""
+
+    chunk_count: int
+    lost_count: int
+    """The chunks whose first transmission did not arrive."""
+
+
+class Flows(Protocol):
+    def add_peer(self, peer: "Peer") -> None:
+        """Exchange payloads with `peer`. Idempotent. Until then, its payloads are not accepted."""
+
+    def remove_peer(self, peer_id: "PeerId") -> None:
+        """Permanently drop all traffic from and to a dead incarnation, and free its state."""
+
+    def allocate_payload(self, peer_id: "PeerId", size: int) -> Payload:
+        """Return uninitialized memory for `send_payload` to `peer_id`. Safe on any thread."""
+
+    def send_payload(self, peer_id: "PeerId", tag: int, payload: Payload, priority: int) -> None:
+        """Deliver `payload` once, in any order, unless the receiver abandons it.
+
+        `tag` has 63 bits, and every chunk carries it. `payload` is not empty and is never modified
+        again; it may be sent to several peers. Among all peers that share a bottleneck, the lowest
+        `priority` goes first, and within a priority a peer's oldest payload.
+        """
+
+    def get_partial_payload(self, peer_id: "PeerId", tag: int) -> PartialPayload | None:
+        """Return what has arrived of an undelivered payload, or None if nothing has."""
+
+    def abandon_payload(self, peer_id: "PeerId", tag: int) -> None:
+        """After `get_partial_payload`: never deliver or modify it, and end its repairs."""
+
+    def get_round_trip_time(self, peer_id: "PeerId") -> float:
+        """Return a smoothed estimate in seconds."""
+
+    def count_unsent_bytes(self) -> int:
+        """Return the queued bytes that have not been transmitted once."""
+
+
+class PayloadHandler(Protocol):
+    def handle_payload(
+        self, source: "PeerId", tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        """Handle a complete, authenticated payload, which is read-only. `Node.poll` follows."""
