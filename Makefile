@@ -15,7 +15,7 @@ demo: $(VENV)/runtime.stamp
 test: system-packages $(VENV)/development.stamp
 	$(VENV)/bin/python -m compileall -q src
 	$(VENV)/bin/ltps compile
-	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist loadgroup $(PYTEST_ARGUMENTS)
+	$(VENV)/bin/pytest -q -n $(TEST_PROCESS_COUNT) --dist loadgroup --durations 30 $(PYTEST_ARGUMENTS)
 
 lint: $(VENV)/development.stamp
 	$(VENV)/bin/ruff check .

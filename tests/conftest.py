@@ -17,6 +17,8 @@ from tests.support.ordering import order_tests  # noqa: E402
 # Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
 hypothesis.settings.load_profile("ci")
 
+pytest_plugins = ["tests.support.live_logs"]
+
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
