@@ -2,6 +2,8 @@
 
 import base64
 import contextlib
+import select
+import socket
 import time
 
 import numpy as np
@@ -175,6 +177,21 @@ def test_password_uses_tls_by_default_and_netrc_is_ignored(secured_etcd, tmp_pat
     store = EtcdMetadataStore([f"trainer:{PASSWORD}@{address}"], "/ltps/netrc", 30, files)
     with contextlib.closing(store):
         assert store.get_value().version == 0
+
+
+@pytest.mark.parametrize("variable", ["http_proxy", "HTTPS_PROXY", "all_proxy"])
+def test_proxy_receives_no_request(secured_etcd, monkeypatch, variable):
+    address, files = secured_etcd
+    for name in "no_proxy", "NO_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        monkeypatch.setenv(variable, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        monkeypatch.setenv("REQUESTS_CA_BUNDLE", str(files.ca))
+        endpoints = [f"{scheme}://trainer:{PASSWORD}@{address}" for scheme in ("http", "https")]
+        store = EtcdMetadataStore(endpoints, "/ltps/proxy", 5, files._replace(ca=None))
+        with contextlib.closing(store):
+            assert store.get_value().version == 0
+        assert not select.select([proxy], [], [], 0)[0]
 
 
 def test_password_is_not_sent_to_an_endpoint_without_tls_unless_the_url_says_http(tmp_path):

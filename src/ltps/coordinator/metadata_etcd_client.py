@@ -1,5 +1,6 @@
 """Requests to one etcd member's JSON gateway, with TLS and authentication."""
 
+import os
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -38,8 +39,10 @@ class EtcdClient:
         self._session.headers["Grpc-Metadata-hasleader"] = "true"
         if files.certificate:
             self._session.cert = str(files.certificate), str(files.key or files.certificate)
-        # Without `auth`, an entry of ~/.netrc would replace the token and be sent to etcd.
-        self._session.auth = lambda request: request
+        # `http_proxy` would receive the password, and an entry of ~/.netrc would replace the token.
+        self._session.trust_env = False
+        ca_path = files.ca or os.getenv("REQUESTS_CA_BUNDLE") or os.getenv("CURL_CA_BUNDLE")
+        self._session.verify = str(ca_path) if ca_path else True
         self._needs_token = bool(self._endpoint.user)
 
     def post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
@@ -79,8 +82,6 @@ class EtcdClient:
                 json=request,
                 timeout=self._timeout_s,
                 allow_redirects=False,  # The body may contain the password.
-                # REQUESTS_CA_BUNDLE would override the session's attribute.
-                verify=str(self._files.ca) if self._files.ca else True,
             )
             body = response.json()
         except requests.JSONDecodeError:
