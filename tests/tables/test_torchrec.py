@@ -2,13 +2,17 @@ import pytest
 import torch
 import torchrec
 from torch.testing import assert_close
+from torchrec.modules import hash_mc_modules, mc_modules
 
 from ltps.checkpoint.export import find_newest_checkpoint
+from ltps.exchange.assignment import ExitCode
 from ltps.torch import uniform_initializer
 from ltps.torch.model.dense_embeddings import describe_large_embeddings
+from ltps.torch.model.id_remappers import find_id_remappers
 from ltps.torch.model.model_spec import describe_model
 from ltps.torch.model.replica import ModelReplica
 from ltps.torch.model.schedule import Schedule
+from tests.support.scripts import write_job
 from tests.tables.scripts import torchrec_model
 from tests.tables.test_nights import load_export
 from tests.training.settings import EXACT_MODE
@@ -63,3 +67,58 @@ def test_write_to_the_state_dict_of_a_table_is_refused(device):
     weight[3] = 0
     with pytest.raises(RuntimeError, match=r"'embedding_bags\.users\.weight' was modified"):
         replica.check_unmodified()
+
+
+MANAGED_COLLISIONS = """
+import torchrec
+from torchrec.modules import mc_embedding_modules, mc_modules
+
+def create_features(*ids):
+    lengths = torch.ones(len(ids), dtype=torch.int64)
+    return torchrec.KeyedJaggedTensor(["route"], torch.tensor(ids), lengths=lengths)
+
+configs = [torchrec.EmbeddingBagConfig(8, 1, "routes", feature_names=["route"])]
+remapper = mc_modules.MCHManagedCollisionModule(
+    8, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), eviction_interval=1
+)
+model = mc_embedding_modules.ManagedCollisionEmbeddingBagCollection(
+    torchrec.EmbeddingBagCollection(configs),
+    mc_modules.ManagedCollisionCollection({"routes": remapper}, configs),
+)
+nn.init.zeros_(next(model.parameters()))
+model(create_features(1000, 1001))
+remapper.eval()
+with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+    for step in trainer.iterate_batches(lambda partition_index, step: step):
+        remapper.train(IS_TRAINING and step > 0)
+        features = create_features(1000 + trainer.worker_index)
+        trainer.minimize_loss(-model(features)[0].values().sum())
+"""
+
+
+@pytest.mark.parametrize(("worker_count", "is_training"), [(1, True), (2, False)])
+def test_managed_collisions_train_if_all_workers_have_one_mapping(jobs, worker_count, is_training):
+    script = MANAGED_COLLISIONS.replace("IS_TRAINING", str(is_training))
+    settings = {"job.step_count": 4, "cluster.worker_count": worker_count}
+    export = load_export(jobs.run_job(write_job(jobs, script, settings)))
+    [weight] = (value for name, value in export.items() if name.endswith("routes.weight"))
+    assert weight[weight != 0].tolist() == [4 / worker_count] * worker_count
+
+
+def test_managed_collisions_of_several_workers_are_refused_in_training_mode(jobs):
+    script = MANAGED_COLLISIONS.replace("IS_TRAINING", "True")
+    settings = {"job.step_count": 4, "cluster.worker_count": 2}
+    job = jobs.run_job(write_job(jobs, script, settings), ExitCode.FAILED)
+    assert "MCHManagedCollisionModule assigns rows to the ids of this worker" in job.read_output()
+
+
+def test_only_remappers_with_state_are_found():
+    class ModuloRemapper(mc_modules.ManagedCollisionModule):
+        pass
+
+    device = torch.device("cpu")
+    modules = {
+        "modulo": ModuloRemapper(device, [0, 8]),
+        "probing": hash_mc_modules.HashZchManagedCollisionModule(8, device, total_num_buckets=1),
+    }
+    assert list(find_id_remappers(torch.nn.ModuleDict(modules))) == ["probing"]

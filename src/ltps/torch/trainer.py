@@ -131,7 +131,7 @@ class Trainer:
             self._emit_warning(message)
         self._schedule.disable_local_updates()
         self._schedule.record_tables(self._spec)
-        self._replica = ModelReplica(model, self._spec, self._pull_rows)
+        self._replica = ModelReplica(model, self._spec, self._pull_rows, self.worker_count)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
         trained = [item.name for item in self._spec.parameters if item.group_index is not None]
         self._gradient_monitor = GradientMonitor(

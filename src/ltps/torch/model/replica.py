@@ -14,6 +14,7 @@ from ltps.tensors.model import ModelSpec
 from ltps.torch.model.dense_embeddings import find_torchrec_tables
 from ltps.torch.model.dense_parameters import DenseParameters
 from ltps.torch.model.id_prediction import IdPredictor
+from ltps.torch.model.id_remappers import check_remappers_frozen, find_id_remappers
 from ltps.torch.model.module_names import get_owner
 from ltps.torch.model.nested_ids import support_nested_ids
 from ltps.torch.model.remote_table import RemoteTable
@@ -24,7 +25,11 @@ _NORM_SAMPLE_ROW_COUNT = 256
 
 class ModelReplica:
     def __init__(
-        self, model: nn.Module, spec: ModelSpec, pull_rows: Callable[[str, Ids], Values]
+        self,
+        model: nn.Module,
+        spec: ModelSpec,
+        pull_rows: Callable[[str, Ids], Values],
+        worker_count: int = 1,
     ) -> None:
         """Convert the tables of `model` in place, which releases their storage."""
         self.tables: dict[str, RemoteTable] = {}
@@ -36,6 +41,7 @@ class ModelReplica:
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
+        self._id_remappers = find_id_remappers(model) if worker_count > 1 else {}
         # The script did not ask for these to become tables, so its other uses must keep working.
         readable_weights = find_torchrec_tables(model)
         invalidate_aliases(get_trained_tables(model, spec))
@@ -116,6 +122,7 @@ class ModelReplica:
         """Return the accumulated gradient. Its arrays are valid until the next backward pass."""
         if self._dense is None:
             raise RuntimeError("no step has started")
+        check_remappers_frozen(self._id_remappers)
         if not self.pushed_tables:  # No code of the script has run since the check before that.
             self.check_unmodified()
         rows, values, views = self._dense.pack_gradients(self.pushed_weights)
