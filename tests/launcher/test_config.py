@@ -3,12 +3,16 @@
 import datetime
 import re
 from pathlib import Path
+from typing import get_type_hints
 
 import pytest
 
+from ltps.cli.main import create_app
+from ltps.cli.options import parse_path
 from ltps.config.loading import ConfigError, load_config
 from ltps.config.removed_keys import UPGRADE_STEPS
 from ltps.config.schema import JobConfig, parse_stop_time
+from ltps.launcher.foreground import ForegroundJob
 from tests.support.jobs import run_ltps
 
 JOB_TEXT = '[job]\nscript = "träin.py"\n[cluster]\nworker_count = 2\nshard_count = 1\n'
@@ -146,3 +150,36 @@ def test_every_key_is_documented():
         for key in field.annotation.model_fields
     }
     assert set(re.findall(r"^\| `(\w+\.\w+)` \|", page, re.MULTILINE)) == keys
+
+
+@pytest.mark.parametrize(
+    ("arguments", "name"),
+    [
+        ("run demo --output-directory s3://bucket/night", "--output-directory"),
+        ("node demo --data-directory gs://bucket/stores", "--data-directory"),
+        ("report . --output-file simplecache::s3://bucket/report.html", "--output-file"),
+        ("run demo --set job.script=file:///train.py", "job.script"),
+    ],
+)
+def test_url_is_refused_as_a_local_path(arguments, name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    result = run_ltps(*arguments.split(), expected_exit_code=2)
+    assert re.search(f"{name}.*: expected a path .* got a URL", result.stderr)
+    assert not list(tmp_path.iterdir())
+
+
+def test_every_path_parameter_has_the_parser_that_refuses_urls():
+    parsers = {
+        hint.__metadata__[0].parser
+        for command in create_app().registered_commands
+        for hint in get_type_hints(command.callback, include_extras=True).values()
+        if getattr(hint, "__origin__", None) in (Path, Path | None)
+    }
+    assert parsers == {parse_path}
+
+
+def test_script_under_plain_python_refuses_a_url_as_its_output_directory(job_file, monkeypatch):
+    monkeypatch.setenv("LTPS_JOB", str(job_file))
+    monkeypatch.setenv("LTPS_OUTPUT_DIRECTORY", "s3://bucket/night")
+    with pytest.raises(ConfigError, match="LTPS_OUTPUT_DIRECTORY: expected a path"):
+        ForegroundJob()

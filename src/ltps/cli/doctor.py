@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ltps.analysis.records import require_logs
-from ltps.cli.options import SECRET_FILE_OPTION, Overrides
+from ltps.cli.options import SECRET_FILE_OPTION, Overrides, parse_path
 from ltps.config.loading import ConfigError, load_config
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.launcher.addresses import get_bind_error, parse_address
@@ -36,6 +36,7 @@ def run_checks(
         Path | None,
         typer.Option(
             metavar="DIR",
+            parser=parse_path,
             help="Recommend a deadline from the step times in this output directory.",
             show_default="job.initial_checkpoint",
         ),

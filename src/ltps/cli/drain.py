@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from ltps.analysis.summary_file import load_summary
+from ltps.cli.options import parse_path
 from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import resolve_address
@@ -25,7 +26,9 @@ def _resolve_node(directory: Path, node: str, local_host: str) -> str:
 
 
 def drain_node(
-    directory: Annotated[Path, typer.Argument(metavar="DIR", help="A job's output directory.")],
+    directory: Annotated[
+        Path, typer.Argument(metavar="DIR", parser=parse_path, help="A job's output directory.")
+    ],
     node: Annotated[
         str, typer.Argument(metavar="NODE", help="server:N, or a host's name, id or IP address.")
     ],

@@ -5,15 +5,20 @@ from typing import Annotated
 
 import typer
 
+from ltps.cli.options import parse_path
 from ltps.config.loading import ConfigError
 
 
 def export_model(
     directory: Annotated[
         Path,
-        typer.Argument(metavar="DIR", help="An output directory, or any that contains stores."),
+        typer.Argument(
+            metavar="DIR",
+            parser=parse_path,
+            help="An output directory, or any that contains stores.",
+        ),
     ],
-    output_path: Annotated[Path, typer.Argument(metavar="FILE.safetensors")],
+    output_path: Annotated[Path, typer.Argument(metavar="FILE.safetensors", parser=parse_path)],
 ) -> None:
     """Write the newest saved checkpoint as a plain state_dict, also while the job runs."""
     if not directory.is_dir():

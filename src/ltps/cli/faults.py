@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from ltps.cli.options import load_faults, validate_selectors
+from ltps.cli.options import load_faults, parse_path, validate_selectors
 from ltps.config.loading import ConfigError, parse_assignment, validate_document
 from ltps.launcher.fault_state import collect_selectors, read_active_faults, write_active_faults
 from ltps.launcher.launch_record import find_running_job
@@ -17,11 +17,16 @@ from ltps.logs.event_log import list_logs
 
 def change_faults(
     directory: Annotated[
-        Path, typer.Argument(metavar="DIR", help="The output directory on a coordinator's host.")
+        Path,
+        typer.Argument(
+            metavar="DIR", parser=parse_path, help="The output directory on a coordinator's host."
+        ),
     ],
     path: Annotated[
         Path | None,
-        typer.Argument(metavar="[FILE]", help="Replace all rules with this fault file's."),
+        typer.Argument(
+            metavar="[FILE]", parser=parse_path, help="Replace all rules with this fault file's."
+        ),
     ] = None,
     assignments: Annotated[
         list[str] | None,

@@ -16,6 +16,7 @@ from ltps.cli.options import (
     PortRange,
     Restart,
     load_faults,
+    parse_path,
 )
 from ltps.config.loading import PATH_KEYS, ConfigError, load_config
 from ltps.config.schema import JobConfig
@@ -35,6 +36,7 @@ def run_job(
         Path | None,
         typer.Option(
             metavar="DIR",
+            parser=parse_path,
             envvar="LTPS_OUTPUT_DIRECTORY",
             help="For logs, checkpoints and the final model.",
             show_default="runs/JOB",
@@ -93,6 +95,7 @@ def run_node(
         Path,
         typer.Option(
             metavar="DIR",
+            parser=parse_path,
             envvar="LTPS_OUTPUT_DIRECTORY",
             help="On a coordinator's host, it receives all logs and the final model.",
         ),
@@ -111,6 +114,7 @@ def run_node(
         Path | None,
         typer.Option(
             metavar="DIR",
+            parser=parse_path,
             envvar="LTPS_DATA_DIRECTORY",
             help="For this host's checkpoint stores.",
             show_default="the output directory",

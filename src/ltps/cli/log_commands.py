@@ -8,9 +8,10 @@ import msgspec
 import typer
 
 from ltps.analysis.text import escape_control_characters
+from ltps.cli.options import parse_path
 
 OutputDirectoryArgument = Annotated[
-    Path, typer.Argument(metavar="DIR", help="The job's output directory.")
+    Path, typer.Argument(metavar="DIR", parser=parse_path, help="The job's output directory.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 

@@ -5,9 +5,18 @@ from typing import Annotated
 
 import typer
 
-from ltps.config.loading import ConfigError
+from ltps.config.loading import ConfigError, parse_local_path
 from ltps.config.schema import JobConfig
 from ltps.link.transport.faults_file import FaultFile, load_fault_file
+
+
+def parse_path(text: str) -> Path:
+    """The `parser` of every parameter that is a local path."""
+    try:
+        return parse_local_path(text)
+    except ConfigError as error:
+        raise typer.BadParameter(str(error)) from None
+
 
 Job = Annotated[
     str,
@@ -24,7 +33,13 @@ Overrides = Annotated[
 ]
 FaultsPath = Annotated[
     Path | None,
-    typer.Option("--faults", metavar="FILE", envvar="LTPS_FAULTS", help="Inject network faults."),
+    typer.Option(
+        "--faults",
+        metavar="FILE",
+        parser=parse_path,
+        envvar="LTPS_FAULTS",
+        help="Inject network faults.",
+    ),
 ]
 PortRange = Annotated[
     str | None,
@@ -47,7 +62,10 @@ Restart = Annotated[
     ),
 ]
 SECRET_FILE_OPTION = typer.Option(
-    metavar="FILE", envvar="LTPS_SECRET_FILE", help="The job secret, identical on all hosts."
+    metavar="FILE",
+    parser=parse_path,
+    envvar="LTPS_SECRET_FILE",
+    help="The job secret, identical on all hosts.",
 )
 
 

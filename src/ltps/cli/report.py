@@ -15,6 +15,7 @@ from ltps.analysis.terminal import truncate_items
 from ltps.analysis.verification import VerificationResult, verify_records
 from ltps.checkpoint.format import FAILURE_KEY
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
+from ltps.cli.options import parse_path
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME
@@ -26,7 +27,10 @@ def write_report(
     output_directory: OutputDirectoryArgument,
     as_json: JsonOption = False,
     output_file: Annotated[
-        Path | None, typer.Option(help="The HTML file.", show_default="DIR/report.html")
+        Path | None,
+        typer.Option(
+            metavar="FILE", parser=parse_path, help="The HTML file.", show_default="DIR/report.html"
+        ),
     ] = None,
     verify: Annotated[bool, typer.Option(help="Include `ltps verify` in the verdict.")] = True,
     check: Annotated[

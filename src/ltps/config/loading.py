@@ -30,6 +30,14 @@ class ConfigError(ValueError):
     """A job file, fault file or command option is invalid."""
 
 
+def parse_local_path(text: str, source: str = "") -> Path:
+    """Refuse a URL, which `Path` would turn into a relative path. `source` prefixes the error."""
+    if match := re.match(r"[a-zA-Z][\w+.:-]*://", text):
+        problem = f"expected a path in a mounted file system, got a URL ({match[0]})"
+        raise ConfigError(f"{source}: {problem}" if source else problem)
+    return Path(text)
+
+
 def read_toml(path: Path) -> dict[str, Any]:
     try:
         return tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
@@ -136,7 +144,9 @@ def build_config(
             if not isinstance(value, str):
                 raise ConfigError(f"{job}: {key}: should be a path string, got {value!r}")
             base_directory = Path() if key in assignments else directory
-            file_path = (base_directory / os.path.expanduser(value)).absolute()
+            file_path = (
+                base_directory / parse_local_path(os.path.expanduser(value), f"{job}: {key}")
+            ).absolute()
             is_valid = file_path.is_file() or (key in _DIRECTORY_KEYS and file_path.is_dir())
             if name in required_paths and not is_valid:
                 problem = (

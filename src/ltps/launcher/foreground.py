@@ -14,6 +14,7 @@ import time
 from concurrent.futures import Future
 from pathlib import Path
 
+from ltps.config.loading import parse_local_path
 from ltps.config.schema import JobConfig, MetadataSection
 from ltps.config.script_config import load_script_config
 from ltps.exchange.assignment import ExitCode, Outcome
@@ -54,7 +55,8 @@ class ForegroundJob:
             )
         config = _reduce_to_one_worker(load_script_config("script"))
         name = f"{config.job.script.stem}-{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
-        directory = Path(os.environ.get("LTPS_OUTPUT_DIRECTORY") or f"runs/{name}").absolute()
+        text = os.environ.get("LTPS_OUTPUT_DIRECTORY") or f"runs/{name}"
+        directory = parse_local_path(text, "LTPS_OUTPUT_DIRECTORY").absolute()
         print_error(f"running as a job with one worker; output directory: {directory}")
         record = LaunchRecord(
             config=config,
