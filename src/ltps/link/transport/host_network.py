@@ -6,11 +6,14 @@ import os
 import socket
 import threading
 from collections.abc import Callable, Iterator
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
+from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
 from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
 from ltps.link.transport.shared_memory import (
+    LocalPayload,
+    ReceivedRecord,
     SentCallback,
     SharedMemoryChannel,
     read_credentials,
@@ -19,6 +22,7 @@ from ltps.link.transport.time_slice import request_short_time_slice
 
 _RETRY_INTERVAL_S = 0.01
 _NONCE_SIZE = 32
+_LOCAL_COUNTS = ChunkCounts(chunk_count=1, lost_count=0)
 
 
 def create_listener() -> socket.socket:
@@ -65,17 +69,22 @@ class Channel(Protocol):
     def queue_message(self, data: bytes) -> None: ...
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
     def write_records(self) -> list[Callable[[], None]]: ...
-    def read_records(self) -> Iterator[bytes | ChunkBatch]: ...
+    def read_records(self) -> Iterator[ReceivedRecord]: ...
     def send_descriptors(self) -> bool: ...
 
 
 class HostNetwork:
     """It is also the `Node` that the event loop runs, in front of `node`."""
 
-    def __init__(self, loop: Loop) -> None:
+    def __init__(
+        self,
+        loop: Loop,
+        open_channel: Callable[[socket.socket, PeerId], SharedMemoryChannel] = SharedMemoryChannel,
+    ) -> None:
+        self._open_channel = open_channel
         self._loop = loop
         self._endpoint = loop.network
-        self._channels: dict[PeerId, Channel] = {}
+        self.channels: dict[PeerId, Channel] = {}
         self._exited_peers: set[PeerId] = set()
         self.is_accepting = True
         """Once it is False, a process that connects waits for the listener's next owner."""
@@ -86,6 +95,10 @@ class HostNetwork:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._endpoint, name)
 
+    def is_local_peer(self, peer_id: PeerId) -> bool:
+        """Return whether `peer_id` has or had a channel."""
+        return peer_id in self.channels or peer_id in self._exited_peers
+
     def connect_peer(self, address: bytes, secret: bytes) -> PeerId:
         """Block until the process that listens at `address` answers."""
         while True:
@@ -93,7 +106,7 @@ class HostNetwork:
             connection.connect(address)
             try:
                 authenticate_peer(connection, secret, is_listener=False)
-                channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
+                channel = self._open_channel(connection, self._endpoint.peer_id)
             except ConnectionError:
                 connection.close()
                 continue
@@ -107,7 +120,7 @@ class HostNetwork:
         def serve_connection(connection: socket.socket) -> None:
             try:
                 authenticate_peer(connection, secret, is_listener=True)
-                channel = SharedMemoryChannel(connection, self._endpoint.peer_id)
+                channel = self._open_channel(connection, self._endpoint.peer_id)
             except ConnectionError:
                 connection.close()
             else:
@@ -132,23 +145,23 @@ class HostNetwork:
         self._loop.call_soon(functools.partial(self.remove_channel, channel))
 
     def add_channel(self, channel: Channel, now: float) -> None:
-        self._channels[channel.peer_id] = channel
+        self.channels[channel.peer_id] = channel
         self.on_connect(channel.peer_id)
 
     def remove_channel(self, channel: Channel, now: float) -> None:
         self._deliver_records(channel, now)
-        self._channels.pop(channel.peer_id).close_socket()
         self._exited_peers.add(channel.peer_id)
+        self.channels.pop(channel.peer_id).close_socket()
         self.on_exit(channel.peer_id)
 
     def add_peer(self, peer: Peer) -> None:
-        if peer.peer_id not in self._channels and peer.peer_id not in self._exited_peers:
+        if not self.is_local_peer(peer.peer_id):
             self._endpoint.add_peer(peer)
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
-        if channel := self._channels.get(peer_id):
+        if channel := self.channels.get(peer_id):
             channel.queue_message(encode_message(message))
         elif peer_id not in self._exited_peers:
             self._endpoint.send_message(peer_id, message, priority)
@@ -156,7 +169,7 @@ class HostNetwork:
     def send_chunks(
         self, peer_id: PeerId, chunks: ChunkBatch, priority: Priority, **options: Any
     ) -> None:
-        if channel := self._channels.get(peer_id):
+        if channel := self.channels.get(peer_id):
             channel.queue_chunks(chunks, options.get("on_sent"))
         elif peer_id not in self._exited_peers:
             self._endpoint.send_chunks(peer_id, chunks, priority, **options)
@@ -167,24 +180,31 @@ class HostNetwork:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self.node.handle_chunks(source, chunks, now)
 
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        cast(PayloadHandler, self.node).handle_payload(source, tag, payload, counts, now)
+
     def _deliver_records(self, channel: Channel, now: float) -> None:
         for item in channel.read_records():
             if isinstance(item, bytes):
                 self.node.handle_message(channel.peer_id, decode_message(item), now)
+            elif isinstance(item, LocalPayload):
+                self.handle_payload(channel.peer_id, item.tag, item.payload, _LOCAL_COUNTS, now)
             else:
                 self.node.handle_chunks(channel.peer_id, item, now)
 
     def poll(self, now: float) -> float:
-        for channel in self._channels.values():
+        for channel in self.channels.values():
             if channel.has_work:
                 self._deliver_records(channel, now)
         timer = self.node.poll(now)
         while callbacks := [
-            item for each in self._channels.values() for item in each.write_records()
+            item for each in self.channels.values() for item in each.write_records()
         ]:
             for on_sent in callbacks:
                 on_sent()
-        for channel in self._channels.values():
+        for channel in self.channels.values():
             if not channel.send_descriptors():
                 timer = min(timer, now + _RETRY_INTERVAL_S)
         return timer

@@ -14,9 +14,11 @@ import struct
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 import numpy as np
 
+from ltps.flow.interfaces import Payload
 from ltps.link.interfaces import ChunkBatch, PeerId
 
 SLOT_SIZE = MAX_RECORD_SIZE = 1 << 20
@@ -26,21 +28,30 @@ _MAX_LENT_SLOT_COUNT = SLOT_COUNT - 2
 _MEMORY_SIZE = SLOT_COUNT * SLOT_SIZE
 _MAP_FLAGS = mmap.MAP_SHARED | mmap.MAP_POPULATE
 _ALIGNMENT = 64
-_DESCRIPTOR = struct.Struct("<iii")
+DESCRIPTOR = struct.Struct("<qqqq")
 """An offset, and the chunk count and row size; `_MESSAGE` and its size; or `_RELEASE` and 0.
 
+The last field is the tag of a payload, which only a `PayloadChannel` carries.
 Records of the kind `_FRAGMENT` precede the last part of a message that is larger than a slot.
 """
 _MESSAGE, _RELEASE, _FRAGMENT = 0, -1, -2
-_MAX_PACKET_SIZE = 256 * _DESCRIPTOR.size
+MAX_PACKET_SIZE = 256 * DESCRIPTOR.size
 _MEMFD_CREATE_NUMBERS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
 _MFD_CLOEXEC = 1
 
+
+@dataclass(frozen=True, slots=True)
+class LocalPayload:
+    tag: int
+    payload: Payload
+
+
 SentCallback = Callable[[], None] | None
-_Record = tuple[int, bytes] | ChunkBatch
+Record = tuple[int, bytes] | ChunkBatch | LocalPayload
+ReceivedRecord = bytes | ChunkBatch | LocalPayload
 
 
-def _create_memory_file() -> int:
+def create_memory_file() -> int:
     """A Python that was built for glibc 2.17, as conda-forge's is, lacks `os.memfd_create`."""
     number, flags = map(ctypes.c_long, (_MEMFD_CREATE_NUMBERS[platform.machine()], _MFD_CLOEXEC))
     descriptor = ctypes.CDLL(None, use_errno=True).syscall(number, b"ltps-channel", flags)
@@ -64,7 +75,7 @@ class SharedMemoryChannel:
     def __init__(self, connection: socket.socket, local_id: PeerId) -> None:
         """Exchange memory with the process at the other end, or raise ConnectionError."""
         self._connection = connection
-        with open(_create_memory_file(), "wb") as file:
+        with open(create_memory_file(), "wb") as file:
             file.truncate(_MEMORY_SIZE)
             memory = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
             self._output: np.ndarray = np.ndarray(_MEMORY_SIZE, np.uint8, memory)
@@ -74,7 +85,7 @@ class SharedMemoryChannel:
             raise ConnectionError("the process at the socket's other end has exited")
         with open(file_descriptors[0], "rb") as file:
             self._input = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
-        self._queue: deque[tuple[_Record, SentCallback]] = deque()
+        self._queue: deque[tuple[Record, SentCallback]] = deque()
         self._free_offsets = list(range(0, _MEMORY_SIZE, SLOT_SIZE))
         self._write_offset = self._write_stop = 0
         self._unsent_descriptors = bytearray()
@@ -95,10 +106,10 @@ class SharedMemoryChannel:
         This is the only method for another thread.
         """
         try:
-            data = self._connection.recv(_MAX_PACKET_SIZE)
+            data = self._connection.recv(MAX_PACKET_SIZE)
         except OSError:
             return False
-        self._received_descriptors.extend(_DESCRIPTOR.iter_unpack(data))
+        self._received_descriptors.extend(DESCRIPTOR.iter_unpack(data))
         return bool(data)
 
     @property
@@ -124,7 +135,9 @@ class SharedMemoryChannel:
                 callbacks.append(on_sent)
         return callbacks
 
-    def _write_record(self, item: _Record) -> bool:
+    def _write_record(self, item: Record) -> bool:
+        if isinstance(item, LocalPayload):
+            raise TypeError("only a PayloadChannel carries payloads")
         if isinstance(item, tuple):
             shape, size = (item[0], len(item[1])), len(item[1])
         else:
@@ -140,24 +153,28 @@ class SharedMemoryChannel:
         else:
             target = _map_chunks(data, *shape)
             target.payloads[:], target.lengths[:] = item.payloads, item.lengths
-        self._unsent_descriptors += _DESCRIPTOR.pack(self._write_offset, *shape)
+        self._unsent_descriptors += DESCRIPTOR.pack(self._write_offset, *shape, 0)
         self._write_offset += size + -size % _ALIGNMENT
         return True
 
-    def read_records(self) -> Iterator[bytes | ChunkBatch]:
+    def read_records(self) -> Iterator[ReceivedRecord]:
         """Yield the new messages and chunks."""
         while self._received_descriptors:
-            offset, chunk_count, size = self._received_descriptors.popleft()
-            if chunk_count == _RELEASE:
-                self._free_offsets.append(offset)
-            elif chunk_count == _FRAGMENT:
-                self._fragments.append(self._map_record(offset, size).tobytes())
-            elif chunk_count == _MESSAGE:
-                fragments, self._fragments = self._fragments, []
-                yield b"".join([*fragments, self._map_record(offset, size).tobytes()])
-            else:
-                record_size = chunk_count * (4 + size)
-                yield _map_chunks(self._map_record(offset, record_size), chunk_count, size)
+            if (record := self._read_record(*self._received_descriptors.popleft())) is not None:
+                yield record
+
+    def _read_record(self, offset: int, kind: int, size: int, tag: int) -> ReceivedRecord | None:
+        """A positive `kind` is a chunk count."""
+        if kind == _RELEASE:
+            self._free_offsets.append(offset)
+        elif kind == _FRAGMENT:
+            self._fragments.append(self._map_record(offset, size).tobytes())
+        elif kind == _MESSAGE:
+            fragments, self._fragments = self._fragments, []
+            return b"".join([*fragments, self._map_record(offset, size).tobytes()])
+        else:
+            return _map_chunks(self._map_record(offset, kind * (4 + size)), kind, size)
+        return None
 
     def _map_record(self, offset: int, size: int) -> np.ndarray:
         if self._input_slot is None or offset % SLOT_SIZE == 0:
@@ -171,18 +188,21 @@ class SharedMemoryChannel:
     def _queue_releases(self) -> None:
         while self._released_offsets:
             offset = self._released_offsets.popleft()
-            self._unsent_descriptors += _DESCRIPTOR.pack(offset, _RELEASE, 0)
+            self._unsent_descriptors += DESCRIPTOR.pack(offset, _RELEASE, 0, 0)
             self._unreleased_slot_count -= 1
 
     def send_descriptors(self) -> bool:
         """Wake the peer if it has anything to do. Return False if that must be tried again."""
         self._queue_releases()
-        while packet := self._unsent_descriptors[:_MAX_PACKET_SIZE]:
+        while packet := self._unsent_descriptors[:MAX_PACKET_SIZE]:
             try:
-                self._connection.send(packet, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+                self._send_packet(packet)
             except BlockingIOError:
                 return False
             except ConnectionError:  # `wait_for_input` reports the peer's exit.
                 pass
-            del self._unsent_descriptors[:_MAX_PACKET_SIZE]
+            del self._unsent_descriptors[:MAX_PACKET_SIZE]
         return True
+
+    def _send_packet(self, packet: bytearray) -> None:
+        self._connection.send(packet, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
