@@ -56,6 +56,17 @@ def test_most_popular_segment_differs_by_site():
     assert len(set(modes)) == 3
 
 
+def test_shuffled_sites_draw_ids_from_one_distribution():
+    dataset = RouteDataset(
+        load_config("reference"), parse_options(["reference", "--shuffle-sites"])
+    )
+    batches = [dataset.load_batch(index, 0).segment_ids for index in (0, 4, 8)]
+    top_ids = [ids.ravel().bincount().topk(3).indices.tolist() for ids in batches]
+
+    assert top_ids[0] == top_ids[1] == top_ids[2]
+    assert not torch.equal(batches[0], batches[1])
+
+
 def test_ndcg_discounts_by_rank():
     relevance = torch.tensor([[0.0, 1.0, 0.0]])
 

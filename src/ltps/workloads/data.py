@@ -1,8 +1,8 @@
 """Synthetic route-ranking data, labelled by a planted teacher.
 
 A batch is a pure function of (seed, partition, step), so data never repeats and can be replayed.
-Each site has its own Zipf popularity order of the segments and its own preferences. The teacher
-derives a segment's attributes from a hash of its id, and so stores no table.
+Each site has its own preferences and, unless `shuffle_sites`, its own Zipf popularity order of the
+segments. The teacher derives a segment's attributes from a hash of its id, and so stores no table.
 """
 
 from typing import NamedTuple
@@ -96,7 +96,8 @@ class RouteDataset:
         power = 1 - ZIPF_EXPONENT
         low, high = (segment_count + 0.5) ** power, (min_rank - 0.5) ** power
         ranks = np.rint(generator.uniform(low, high, id_count) ** (1 / power)).astype(np.int64)
-        site_offset = site_index * segment_count // self._site_count
+        distribution_index = 0 if self.options.shuffle_sites else site_index
+        site_offset = distribution_index * segment_count // self._site_count
         return (ranks + site_offset) * _RANK_MULTIPLIER % segment_count
 
     def get_table_ids(self, segment_ids: NDArray[np.int64]) -> NDArray[np.int64]:

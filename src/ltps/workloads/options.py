@@ -22,6 +22,8 @@ class RankerOptions:
     """Pass `get_ids` to the Trainer. Without it, lookups pull their rows on demand."""
     dynamic_table: bool = False
     """Spread the segment ids over all of int64, and store them in a DynamicEmbeddingBag."""
+    shuffle_sites: bool = False
+    """Draw the segment ids of every site from one distribution, so that no row has a locality."""
 
 
 PRESETS = {
@@ -41,6 +43,7 @@ def parse_options(arguments: Sequence[str]) -> RankerOptions:
         parser.add_argument(name, type=float)
     parser.add_argument("--hidden-sizes", type=lambda text: tuple(map(int, text.split(","))))
     parser.add_argument("--prefetch", action=argparse.BooleanOptionalAction)
-    parser.add_argument("--dynamic-table", action="store_true")
+    for name in ("--dynamic-table", "--shuffle-sites"):
+        parser.add_argument(name, action="store_true")
     overrides = vars(parser.parse_args(arguments))
     return dataclasses.replace(PRESETS[overrides.pop("preset")], **overrides)
