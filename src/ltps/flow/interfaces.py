@@ -57,7 +57,7 @@ class Flows(Protocol):
         """Return uninitialized memory for `send_payload` to `peer_id`. Safe on any thread."""
 
     def send_payload(self, peer_id: "PeerId", tag: int, payload: Payload, priority: int) -> None:
-        """Deliver `payload` once, in any order, unless the receiver abandons it.
+        """Deliver `payload` once, in any order.
 
         `tag` has 63 bits, and every chunk carries it. `payload` is not empty and is never modified
         again; it may be sent to several peers. Among all peers that share a bottleneck, the lowest
@@ -65,10 +65,10 @@ class Flows(Protocol):
         """
 
     def get_partial_payload(self, peer_id: "PeerId", tag: int) -> PartialPayload | None:
-        """Return what has arrived of an undelivered payload, or None if nothing has."""
+        """Return what has arrived of an undelivered payload, or None if nothing has.
 
-    def abandon_payload(self, peer_id: "PeerId", tag: int) -> None:
-        """After `get_partial_payload`: never deliver or modify it, and end its repairs."""
+        The result is valid until the node returns. Repairs go on, and the payload is delivered.
+        """
 
     def get_round_trip_time(self, peer_id: "PeerId") -> float:
         """Return a smoothed estimate in seconds."""
