@@ -69,10 +69,6 @@ class HostFlows:
             return None
         return self._remote_flows.get_partial_payload(peer_id, tag)
 
-    def abandon_payload(self, peer_id: PeerId, tag: int) -> None:
-        if not self._network.is_local_peer(peer_id):
-            self._remote_flows.abandon_payload(peer_id, tag)
-
     def get_round_trip_time(self, peer_id: PeerId) -> float:
         if self._network.is_local_peer(peer_id):
             return 0.0
