@@ -36,6 +36,9 @@ class HostFlows:
         self._copies: dict[int, Payload] = {}
         """By the id of a live payload from other memory, which is thus copied only once."""
 
+    def set_mtu(self, mtu: int) -> None:
+        self._remote_flows.set_mtu(mtu)
+
     def add_peer(self, peer: Peer) -> None:
         if not self._network.is_local_peer(peer.peer_id):
             self._remote_flows.add_peer(peer)

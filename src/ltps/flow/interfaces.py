@@ -47,6 +47,9 @@ class ChunkCounts:
 
 
 class Flows(Protocol):
+    def set_mtu(self, mtu: int) -> None:
+        """Set the largest IP packet of later payloads. Until then, it is at most 1,500 bytes."""
+
     def add_peer(self, peer: "Peer") -> None:
         """Exchange payloads with `peer`. Idempotent. Until then, its payloads are not accepted."""
 

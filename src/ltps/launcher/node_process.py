@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import os
 import socket
 import time
@@ -10,6 +11,15 @@ from pathlib import Path
 from typing import cast
 
 from ltps.exchange.assignment import Outcome
+from ltps.flow.host_flows import HostFlows
+from ltps.flow.interfaces import (
+    ChunkCounts,
+    Payload,
+    PayloadHandler,
+    is_bucket_exchange_selected,
+)
+from ltps.flow.payload_arena import PayloadArena
+from ltps.flow.payload_channel import PayloadChannel
 from ltps.launcher.launch import Launch
 from ltps.launcher.process_messages import (
     FirstStepReached,
@@ -92,20 +102,29 @@ class NodeProcess:
             requested_index=spec.requested_index,
             previous_index=_read_previous_index(_get_index_path(launch, spec)),
         )
+        if is_bucket_exchange_selected() and spec.role != "coordinator":
+            self.context = dataclasses.replace(self.context, flows=self.loop.open_flows(spec.site))
         self.host_network: HostNetwork | None = None
         if listener := launch.get_relay_listener(spec):
             self._open_host_network(listener, spec, launch.connection.secret)
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
 
     def _open_host_network(self, listener: socket.socket, spec: ProcessSpec, secret: bytes) -> None:
-        self.host_network, relay = HostNetwork(self.loop), None
+        relay, flows = None, self.context.flows
+        if flows:
+            arena = PayloadArena()
+            open_channel = functools.partial(PayloadChannel, arena, self.loop.wakeup_descriptor)
+            self.host_network = HostNetwork(self.loop, open_channel)
+            flows = HostFlows(flows, self.host_network, arena)
+        else:
+            self.host_network = HostNetwork(self.loop)
         if spec.role == "relay":
             self.host_network.accept_peers(listener, secret)
         else:
             relay_id = self.host_network.connect_peer(listener.getsockname(), secret)
             relay = Peer(relay_id, self.loop.address, "relay", 0, spec.site)
         network = cast(Network, self.host_network)
-        self.context = dataclasses.replace(self.context, network=network, relay=relay)
+        self.context = dataclasses.replace(self.context, network=network, relay=relay, flows=flows)
 
     def run_node(
         self,
@@ -126,6 +145,11 @@ class NodeProcess:
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         self._node.handle_chunks(source, chunks, now)
+
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        cast(PayloadHandler, self._node).handle_payload(source, tag, payload, counts, now)
 
     def poll(self, now: float) -> float:
         # Faults apply only to sent datagrams, so an idle process needs no timer for this.

@@ -73,6 +73,8 @@ class Endpoint:
         """The number of peers that share this process's receive capacity."""
         self.revision = 0
         """Increases with every change of `destinations` or of a result of `get_peer_label`."""
+        self.has_new_output = False
+        """Set by every request to send, and cleared by the socket."""
         self.busy_time = 0.0
         """Set by the socket."""
         self._config = config
@@ -190,6 +192,7 @@ class Endpoint:
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
         data = encode_message(message, self._max_payload_size - FRAME_TYPE_SIZE)
         if not isinstance(destination, bytes):
+            self.has_new_output = True
             indices = self._discovery_indices
             if destination not in indices:
                 indices[destination] = self._create_connection(UNKNOWN_PEER_ID, destination)
@@ -325,6 +328,7 @@ class Endpoint:
 
     def _find_connection(self, peer_id: PeerId) -> int:
         """Return the connection's index, or `NULL` if the peer was removed."""
+        self.has_new_output = True
         index = self._indices.get(peer_id, NULL)
         if not index and peer_id not in self._removed_addresses:
             raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")

@@ -29,6 +29,10 @@ class TransportCounters(Event, tag="transport_counters"):
     """Time that step traffic waited for the pacer, to the site for which it is longest."""
     recovered_chunk_count: int = 0
     """Incoming chunks that were computed from parity."""
+    unknown_source_count: int = 0
+    """Datagrams of the bucket exchange from a process that is not, or is no longer, a peer."""
+    send_error_count: int = 0
+    """Packets of the bucket exchange that the kernel refused, or whose host did not resolve."""
 
 
 class ProcessStalled(Event, tag="process_stalled"):

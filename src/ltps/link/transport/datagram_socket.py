@@ -39,6 +39,34 @@ def _list_interface_mtus(host: str) -> list[int]:
     ]
 
 
+def _try_option(udp_socket: socket.socket, level: int, option: int, value: int) -> bool:
+    try:
+        udp_socket.setsockopt(level, option, value)
+    except OSError:
+        return False
+    return True
+
+
+def configure_socket(udp_socket: socket.socket, buffer_size: int) -> bool:
+    """Return whether the socket supports GSO."""
+    for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):  # Capped by net.core.{r,w}mem_max.
+        udp_socket.setsockopt(socket.SOL_SOCKET, option, buffer_size)
+    timeout = struct.pack("2q", 0, _SEND_TIMEOUT_US)
+    udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
+    _try_option(udp_socket, socket.SOL_SOCKET, abi.SO_TIMESTAMPNS, 1)
+    _try_option(udp_socket, abi.SOL_UDP, abi.UDP_GRO, 1)
+    _try_option(udp_socket, socket.IPPROTO_IP, abi.IP_MTU_DISCOVER, abi.IP_PMTUDISC_PROBE)
+    return _try_option(udp_socket, abi.SOL_UDP, abi.UDP_SEGMENT, 0)
+
+
+def read_overflow_count(udp_socket: socket.socket) -> int:
+    """Return the number of packets that the kernel dropped at the full receive buffer."""
+    with contextlib.suppress(OSError):
+        data = udp_socket.getsockopt(socket.SOL_SOCKET, abi.SO_MEMINFO, _MEMORY_INFO.size)
+        return _MEMORY_INFO.unpack(data)[-1]
+    return 0
+
+
 class DatagramSocket:
     def __init__(
         self,
@@ -51,7 +79,7 @@ class DatagramSocket:
         verify_cipher()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         try:
-            self._configure_socket(buffer_size)
+            uses_gso = configure_socket(self._socket, buffer_size)
             self._socket.bind(bind_address)
         except OSError:
             self._socket.close()
@@ -68,7 +96,6 @@ class DatagramSocket:
         """Adding to it ends the current or next wait of `exchange_datagrams`. Thread-safe."""
         descriptor = self._socket.fileno()
         key_context = create_key_context(secret, peer_id)
-        uses_gso = self._try_option(abi.SOL_UDP, abi.UDP_SEGMENT, 0)
         self._ring = create_ring(descriptor, key_context, payload_size, uses_gso)
         self._receiver = create_receiver(
             socket_reader.create_buffers(key_context, payload_size),
@@ -79,6 +106,7 @@ class DatagramSocket:
         self._table = RouteTable(key_context)
         self._delayed = create_delay_queue(self._ring.rows.shape[1])
         self._loop_state = io_kernel.LoopState.create_array(1)
+        self._timer, self._revision = self._loop_state["timer"], 0
         self._sender: IoThread | None = None
         self._reader: IoThread | None = None
 
@@ -90,6 +118,7 @@ class DatagramSocket:
             if network.notify_empty_transfers():
                 timer = 0.0
             table.update_routes(network, faults)
+            network.has_new_output, self._revision = False, network.revision
             reason, count, now, network.busy_time = io_kernel.run_link(
                 network.tables.arrays,
                 self._loop_state,
@@ -113,6 +142,15 @@ class DatagramSocket:
                 self._delayed = grow_delay_queue(self._delayed)
         return input_time
 
+    @property
+    def udp_socket(self) -> socket.socket:
+        return self._socket
+
+    def get_timer(self) -> float:
+        """Return when `exchange_datagrams` is due, unless the socket becomes readable before."""
+        is_due = self.network.has_new_output or self._revision != self.network.revision
+        return 0.0 if is_due else self._timer.item()
+
     def set_quiet_interval(self, interval_s: float) -> None:
         """Let light input from many peers wait this long: a wake-up costs more than a datagram."""
         self._loop_state["quiet_interval"] = interval_s
@@ -121,11 +159,7 @@ class DatagramSocket:
         return int(self._receiver.buffers[0][socket_reader.REJECTED_COUNT])
 
     def get_overflow_count(self) -> int:
-        """Return the number of packets that the kernel dropped at the full receive buffer."""
-        with contextlib.suppress(OSError):
-            data = self._socket.getsockopt(socket.SOL_SOCKET, abi.SO_MEMINFO, _MEMORY_INFO.size)
-            return _MEMORY_INFO.unpack(data)[-1]
-        return 0
+        return read_overflow_count(self._socket)
 
     def start_sender_thread(self) -> None:
         """Move encryption and `sendmmsg` of all but small batches to a thread."""
@@ -167,19 +201,3 @@ class DatagramSocket:
                 indices[peer_id] = index
         if indices:
             self._table.add_sources(indices)
-
-    def _configure_socket(self, buffer_size: int) -> None:
-        for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):  # Capped by net.core.{r,w}mem_max.
-            self._socket.setsockopt(socket.SOL_SOCKET, option, buffer_size)
-        timeout = struct.pack("2q", 0, _SEND_TIMEOUT_US)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeout)
-        self._try_option(socket.SOL_SOCKET, abi.SO_TIMESTAMPNS, 1)
-        self._try_option(abi.SOL_UDP, abi.UDP_GRO, 1)
-        self._try_option(socket.IPPROTO_IP, abi.IP_MTU_DISCOVER, abi.IP_PMTUDISC_PROBE)
-
-    def _try_option(self, level: int, option: int, value: int) -> bool:
-        try:
-            self._socket.setsockopt(level, option, value)
-        except OSError:
-            return False
-        return True

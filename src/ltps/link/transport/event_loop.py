@@ -8,9 +8,10 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar, cast
 
 from ltps.config.schema import JobConfig
+from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
 from ltps.link.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
 from ltps.link.receive_history import UNDELAYED_PEER_COUNT
 from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
@@ -19,6 +20,9 @@ from ltps.link.transport.stalls import StallDetector
 from ltps.link.transport.time_slice import request_short_time_slice
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import TransportCounters
+
+if TYPE_CHECKING:
+    from ltps.flow.flow_socket import FlowSocket
 
 T = TypeVar("T")
 
@@ -63,6 +67,11 @@ class _DiscardingNode:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         pass
 
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        pass
+
     def poll(self, now: float) -> float:
         return math.inf
 
@@ -82,14 +91,26 @@ class EventLoop:
     ) -> None:
         self._socket = DatagramSocket(config, secret, bind_address, events, buffer_size)
         self.address, self.network = self._socket.address, self._socket.network
+        self.wakeup_descriptor = self._socket.wakeup.descriptor
         self.executor = ThreadExecutor(self.call_soon)
         self.faults = faults or FaultInjector()
+        self.flows: FlowSocket | None = None
+        self._flow_settings = config, secret, buffer_size
+        self._start_time = time.monotonic()
         self._events = events
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
         self._has_chosen_threads = False
         self._rate_sample: tuple[float, int] | None = None
         """A time and the received datagram count, while a reader thread may still be started."""
+
+    def open_flows(self, site: str) -> "FlowSocket":
+        """Carry payloads on the same port. Call it before `run`, whose node must handle them."""
+        from ltps.flow.flow_socket import FlowSocket  # Other processes need not load its kernels.
+
+        config, secret, buffer_size = self._flow_settings
+        self.flows = FlowSocket(config, secret, site, self._socket, self.faults, buffer_size)
+        return self.flows
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
         """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
@@ -104,6 +125,8 @@ class EventLoop:
     def close(self) -> None:
         """Release the port and the executor's thread. `run` must have returned."""
         self.executor.shutdown()
+        if self.flows:
+            self.flows.close()
         self._socket.close()
 
     def run(self, node: Node) -> None:
@@ -122,7 +145,7 @@ class EventLoop:
                 self._run_iteration(node, 0.0)
             self._run_iteration(_DiscardingNode(), 0.0)
             end_time = time.monotonic() + _LINGER_S
-            while self.network.has_undelivered_messages() and (now := time.monotonic()) < end_time:
+            while self._has_undelivered_data() and (now := time.monotonic()) < end_time:
                 self._run_iteration(_DiscardingNode(), now + _LINGER_POLL_INTERVAL_S)
         finally:
             self._stalls.close()
@@ -133,6 +156,8 @@ class EventLoop:
     def collect_counters(self) -> TransportCounters:
         counters = self.network.collect_counters()
         counters.rejected_datagram_count += self._socket.get_rejected_count()
+        if self.flows:
+            self.flows.add_counters(counters)
         counters.fault_counts = dict(self.faults.counts)
         counters.cpu_s = time.process_time()
         counters.max_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
@@ -145,12 +170,29 @@ class EventLoop:
         if self._rate_sample and self._needs_reader_thread(*self._rate_sample):
             self._rate_sample = None
             self._socket.start_reader_thread()
-        input_time = self._socket.exchange_datagrams(node, self.faults, timer)
+        if self.flows:
+            input_time = self._exchange_payloads(self.flows, node, timer)
+        else:
+            input_time = self._socket.exchange_datagrams(node, self.faults, timer)
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
         timer = node.poll(time.monotonic())
         self._stalls.record_iteration(input_time)
         return timer
+
+    def _exchange_payloads(self, flows: "FlowSocket", node: Node, timer: float) -> float:
+        """The flows' kernel does the waiting, and the link's runs only when it has work."""
+        link_timer = self._socket.get_timer()
+        handler = cast(PayloadHandler, node)
+        input_time, has_link_input = flows.exchange_datagrams(handler, min(timer, link_timer))
+        if has_link_input or input_time >= link_timer:
+            self._socket.exchange_datagrams(node, self.faults, 0.0)
+        self.network.busy_time = input_time - self._start_time - flows.get_idle_time()
+        return input_time
+
+    def _has_undelivered_data(self) -> bool:
+        has_payloads = self.flows is not None and self.flows.has_undelivered_payloads()
+        return has_payloads or self.network.has_undelivered_messages()
 
     def _choose_threads(self, identity: Peer) -> None:
         """Offload a server's or relay's I/O. A worker computes in another thread already."""
@@ -158,7 +200,7 @@ class EventLoop:
         if identity.role in ("server", "relay", "worker"):
             request_short_time_slice()
         has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
-        if identity.role in ("server", "relay") and has_enough_cpus:
+        if identity.role in ("server", "relay") and has_enough_cpus and not self.flows:
             self._socket.start_sender_thread()
             self._rate_sample = time.monotonic(), 0
         elif identity.role == "coordinator":

@@ -55,6 +55,8 @@ class LoopState(Record):
     quiet_interval: float
     """Replaces `_MAX_BATCH_INTERVAL_S` while traffic is light, in a process off the step path."""
     input_count: int
+    timer: float
+    """When the link needs its next call, if nothing is sent or received until then."""
 
 
 @jitable
@@ -111,12 +113,12 @@ def run_link(
         stage_batch(ring, routes, faults, delayed, output, burst_count, now)
         flush_rows(ring)
         shared.is_output_taken = True
+        state.timer = link_timer = min(link_timer, get_release_time(delayed))
         if is_due:
             reason = CALLBACK_DUE
         if is_due or is_node_due or _has_urgent_input(link):
             break
 
-        link_timer = min(link_timer, get_release_time(delayed))
         # With many peers, a minimum interval between reads makes their batches larger.
         excess_count = max(shared.pool.peer_count - UNDELAYED_PEER_COUNT, 0)
         is_quiet = max(burst_count, state.input_count) < _MAX_QUIET_BURST_COUNT
@@ -127,6 +129,7 @@ def run_link(
         burst_count, is_woken = receive_bursts(receiver, pause_end, deadline, held_row_count)
         state.input_time = now = read_time()
         state.input_count = burst_count
+        state.timer = 0.0 if burst_count else state.timer
         state.busy_time += wait_time - (state.ready_time or wait_time)
         for index in range(burst_count):
             deadline = min(deadline, receiver.batch.headers[index].arrival_time)

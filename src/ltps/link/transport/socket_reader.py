@@ -109,7 +109,7 @@ def _accept_datagram(
 
 
 @njit("UniTuple(i8, 2)(i8[::1], i8)", cache=True, nogil=True)
-def _parse_control_messages(control: _Words, size: int) -> tuple[int, int]:
+def parse_control_messages(control: _Words, size: int) -> tuple[int, int]:
     """Return the GRO segment size and the kernel's timestamp in ns, each 0 if absent."""
     segment_size = timestamp_ns = word = 0
     while 8 * (word + 2) < size:
@@ -161,7 +161,7 @@ def read_batch(
         now_ns, has_clock_stepped = _read_clocks(state)
         for message in range(message_count):
             size = headers[message, abi.TRANSFERRED_SIZE]
-            segment_size, timestamp_ns = _parse_control_messages(
+            segment_size, timestamp_ns = parse_control_messages(
                 controls[message], headers[message, abi.CONTROL_SIZE]
             )
             segment_size = segment_size or _MESSAGE_SIZE

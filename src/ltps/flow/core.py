@@ -1,0 +1,270 @@
+"""`Flows` without I/O. A socket or a simulator moves its datagrams, and supplies the time."""
+
+import ctypes
+import math
+from collections import Counter, deque
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ltps.config.schema import JobConfig
+from ltps.flow import congestion, core_kernels, state, wire
+from ltps.flow.interfaces import (
+    PRIORITY_COUNT,
+    ChunkCounts,
+    PartialPayload,
+    Payload,
+    PayloadHandler,
+)
+from ltps.flow.parity import SYMBOL_TABLE_SIZE
+from ltps.link.burst import BASE_MTU
+from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.link_events import TransportCounters
+from ltps.tensors.alignment import allocate_rows
+
+DEFAULT_RECEIVE_CAPACITY = 4 * 2**20
+_BYTE = np.dtype(np.uint8)
+_SITE_COUNTERS = {
+    "sent_size": "sent_bytes_by_site",
+    "acked_count": "acknowledged_datagrams_by_site",
+    "lost_count": "lost_datagrams_by_site",
+}
+
+
+class _Buffer(ctypes.Array):
+    """Owns the memory of an incoming payload, and frees it with the last view."""
+
+    _type_, _length_ = ctypes.c_uint8, 2 * wire.MAX_PAYLOAD_SIZE
+
+    def __del__(
+        self, free: Any = core_kernels.free_buffer, get_address: Any = ctypes.addressof
+    ) -> None:
+        free(get_address(self))  # The defaults outlive the module's globals at exit.
+
+
+@dataclass(slots=True)
+class Remote:
+    peer: Peer
+    connection: Any
+    """A record of `state.Connection`."""
+    address: int
+    path: np.ndarray
+
+
+class FlowCore:
+    """Implements `Flows`."""
+
+    def __init__(
+        self,
+        config: JobConfig,
+        secret: bytes,
+        peer_id: PeerId,
+        site: str,
+        receive_capacity: int = DEFAULT_RECEIVE_CAPACITY,
+    ) -> None:
+        """`receive_capacity` is the number of bytes that can wait to be read."""
+        self._config, self._secret, self._peer_id, self._site = config, secret, peer_id, site
+        self._remotes: dict[PeerId, Remote] = {}
+        self._remotes_by_address: dict[int, Remote] = {}
+        self._removed_ids: set[PeerId] = set()
+        """Never pruned: a second connection to an incarnation would reuse its nonces."""
+        self._removed_counts: dict[str, Counter[str]] = {name: Counter() for name in _SITE_COUNTERS}
+        self._site_paths: dict[str, np.ndarray] = {}
+        self._serial = 0
+        self._outgoing: dict[int, Payload] = {}
+        self._exposed_buffers: dict[int, _Buffer] = {}
+        """By address: those of the incomplete payloads that `get_partial_payload` returned."""
+        self._deliveries: deque[tuple[PeerId, int, Payload, ChunkCounts]] = deque()
+        self._output_buffer = allocate_rows(1, state.OUTPUT_BUFFER_SIZE // 4).view(np.uint8)[0]
+        self._symbol_table = allocate_rows(1, SYMBOL_TABLE_SIZE // 4)
+        records = state.Core.create_array(1)
+        self._address: int = records.ctypes.data
+        self._core = core = records[0]
+        self._completions = core.completions.reshape(-1, state.COMPLETION_SIZE)
+        self._released_serials = core.released_serials
+        self._unsent_size = records["unsent_size"]
+        core.source_word, core.receive_capacity = wire.get_source_word(peer_id), receive_capacity
+        core.has_error_correction = config.transport.error_correction
+        core.output_buffer = self._output_buffer.ctypes.data
+        core.symbol_table = self._symbol_table.ctypes.data
+        self.set_mtu(BASE_MTU)
+
+    def set_mtu(self, mtu: int) -> None:
+        mtu = min(mtu, self._config.transport.mtu)
+        self._core.max_chunk_size = (mtu - wire.PACKET_OVERHEAD) // 8 * 8
+
+    def add_peer(self, peer: Peer) -> None:
+        if remote := self._remotes.get(peer.peer_id):
+            remote.peer = peer
+            return
+        if peer.peer_id in self._removed_ids:
+            return
+        records, path = state.Connection.create_array(1), self._find_path(peer.site)
+        connection, address = records[0], records.ctypes.data
+        connection.address, connection.path = address, path.ctypes.data
+        connection.source_word = wire.get_source_word(peer.peer_id)
+        connection.free_slots[:] = np.arange(wire.SLOT_COUNT)
+        ids = self._peer_id, peer.peer_id
+        connection.send_key[:] = np.frombuffer(wire.derive_key(self._secret, *ids), np.int64)
+        key = wire.derive_key(self._secret, *reversed(ids))
+        connection.receive_key[:] = np.frombuffer(key, np.int64)
+        buckets, bucket = self._core.buckets, connection.source_word % state.BUCKET_COUNT
+        connection.next_in_bucket, buckets[bucket] = buckets[bucket], address
+        remote = Remote(peer, connection, address, path)
+        self._remotes[peer.peer_id] = self._remotes_by_address[address] = remote
+
+    def remove_peer(self, peer_id: PeerId) -> None:
+        self._removed_ids.add(peer_id)
+        if not (remote := self._remotes.get(peer_id)):
+            return
+        core_kernels.close_connection(self._address, remote.address)
+        self._collect_results()
+        del self._remotes[peer_id], self._remotes_by_address[remote.address]
+        slots = remote.connection.incoming
+        for address in slots["data"][slots["state"] == state.RECEIVING].tolist():
+            self._take_buffer(address)
+        self._drop_deliveries(peer_id)
+        for name, counts in self._removed_counts.items():
+            counts[remote.peer.site] += int(remote.connection[name])
+
+    def close(self) -> None:
+        """Free the memory that the kernels allocated."""
+        for peer_id in list(self._remotes):
+            self.remove_peer(peer_id)
+
+    def allocate_payload(self, peer_id: PeerId, size: int) -> Payload:
+        return np.empty(size, np.uint8)
+
+    def send_payload(self, peer_id: PeerId, tag: int, payload: Payload, priority: int) -> None:
+        if not (remote := self._find_remote(peer_id)):
+            return
+        if payload.dtype != _BYTE or payload.ndim != 1 or not payload.flags.c_contiguous:
+            raise TypeError(f"payload must be contiguous bytes, not {payload.dtype}{payload.shape}")
+        if not 0 < len(payload) <= wire.MAX_PAYLOAD_SIZE:
+            raise ValueError(f"payload size {len(payload)} is not in [1, {wire.MAX_PAYLOAD_SIZE}]")
+        if not 0 <= priority < PRIORITY_COUNT or tag >> 63:
+            raise ValueError(f"priority={priority} or tag={tag} is out of range")
+        self._serial = serial = self._serial + 1
+        self._outgoing[serial] = payload
+        core_kernels.queue_payload(self._address, remote.address, serial, tag, payload, priority)
+
+    def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
+        for source, other_tag, payload, _ in self._deliveries:
+            if (source, other_tag) == (peer_id, tag):
+                return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
+        if (slot := self._find_slot(peer_id, tag)) is None:
+            return None
+        address, chunk_size, count = int(slot["data"]), int(slot.chunk_size), int(slot.chunk_count)
+        buffer = self._exposed_buffers[address] = self._take_buffer(address)
+        is_received = np.frombuffer(buffer, _BYTE, count, count * chunk_size) == state.RECEIVED
+        return PartialPayload(
+            np.frombuffer(buffer, _BYTE, slot.payload_size), chunk_size, is_received
+        )
+
+    def abandon_payload(self, peer_id: PeerId, tag: int) -> None:
+        """If no chunk has arrived, only the peer's last 64 such tags are remembered."""
+        if self._drop_deliveries(peer_id, tag):
+            return
+        if (slot := self._find_slot(peer_id, tag)) is not None:
+            slot.state = state.ABANDONED
+            self._take_buffer(int(slot["data"]))
+        elif remote := self._remotes.get(peer_id):
+            count = remote.connection.abandoned_tag_count
+            remote.connection.abandoned_tags[count % state.ABANDONED_TAG_COUNT] = tag
+            remote.connection.abandoned_tag_count = count + 1
+
+    def get_round_trip_time(self, peer_id: PeerId) -> float:
+        remote = self._remotes.get(peer_id)
+        return float(remote.connection["rtt"]) if remote else state.Connection.rtt
+
+    def count_unsent_bytes(self) -> int:
+        return self._unsent_size.item()
+
+    def has_undelivered_payloads(self) -> bool:
+        return bool(self._outgoing)
+
+    def deliver_payloads(self, handler: PayloadHandler, now: float) -> int:
+        """Pass the complete payloads to `handler`, and return their number."""
+        self._collect_results()
+        count = len(self._deliveries)
+        while self._deliveries:
+            handler.handle_payload(*self._deliveries.popleft(), now)
+        return count
+
+    def add_counters(self, counters: TransportCounters) -> None:
+        core = self._core
+        counters.sent_datagram_count += int(core.sent_count)
+        counters.received_datagram_count += int(core.received_count)
+        counters.rejected_datagram_count += int(core.rejected_count)
+        counters.unknown_source_count += int(core.unknown_count)
+        counters.duplicate_datagram_count += int(core.duplicate_count)
+        counters.recovered_chunk_count += int(core.recovered_count)
+        for name, field in _SITE_COUNTERS.items():
+            counts = Counter(getattr(counters, field))
+            counts.update(self._removed_counts[name])
+            for remote in self._remotes.values():
+                counts[remote.peer.site] += int(remote.connection[name])
+            setattr(counters, field, dict(counts))
+        for remote in self._remotes.values():
+            if (rtt := float(remote.connection["min_rtt"])) < math.inf:
+                counters.max_rtt_ms = max(counters.max_rtt_ms, rtt * 1e3)
+
+    def _collect_results(self) -> None:
+        release_count = state.MAX_RELEASE_COUNT
+        while release_count == state.MAX_RELEASE_COUNT:
+            completion_count, release_count = core_kernels.take_results(self._address)
+            if release_count:
+                for serial in self._released_serials[:release_count].tolist():
+                    del self._outgoing[serial]
+            if completion_count:
+                for row in self._completions[:completion_count].tolist():
+                    connection, tag, data, size, chunk_count, lost_count = row
+                    source = self._remotes_by_address[connection].peer.peer_id
+                    payload = np.frombuffer(self._take_buffer(data), _BYTE, size)
+                    counts = ChunkCounts(chunk_count, lost_count)
+                    self._deliveries.append((source, tag, payload, counts))
+
+    def _take_buffer(self, address: int) -> Any:
+        """Return the `_Buffer` that owns `address` from now on."""
+        return self._exposed_buffers.pop(address, None) or _Buffer.from_address(address)
+
+    def _drop_deliveries(self, peer_id: PeerId, tag: int | None = None) -> bool:
+        """Return whether any payload matched. A `tag` of None matches all."""
+        count = len(self._deliveries)
+        self._deliveries = deque(
+            item for item in self._deliveries if item[0] != peer_id or tag not in (None, item[1])
+        )
+        return len(self._deliveries) < count
+
+    def _find_remote(self, peer_id: PeerId) -> Remote | None:
+        """Return None if the peer was removed."""
+        remote = self._remotes.get(peer_id)
+        if not remote and peer_id not in self._removed_ids:
+            raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
+        return remote
+
+    def _find_slot(self, peer_id: PeerId, tag: int) -> Any:
+        if remote := self._remotes.get(peer_id):
+            slots = remote.connection.incoming
+            for index in np.flatnonzero(
+                (slots["tag"] == tag) & (slots["state"] == state.RECEIVING)
+            ):
+                return slots[index]
+        return None
+
+    def _find_path(self, site: str) -> np.ndarray:
+        """The peers of another site share a path, and each local peer has its own."""
+        if site in self._site_paths:
+            return self._site_paths[site]
+        records = state.Path.create_array(1)
+        path, cluster = records[0], self._config.cluster
+        path.window = congestion.INITIAL_LOCAL_WINDOW
+        path.target_delay = congestion.MAX_TARGET_DELAY_S
+        if site != self._site:
+            self._site_paths[site], path.is_inter_site = records, True
+            worker_count = 0 if self._config.sync.aggregation else cluster.worker_count
+            count = math.ceil((cluster.get_server_count() + worker_count) / len(cluster.sites))
+            path.sender_count, path.window = count, congestion.INITIAL_LINK_WINDOW / count
+            path.max_rate = (self._config.transport.site_rate_mbit or math.inf) * 125e3 / count
+        return records

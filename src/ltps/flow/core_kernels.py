@@ -1,0 +1,84 @@
+"""The kernels through which Python changes the protocol's records."""
+
+import numpy as np
+
+from ltps.flow import payload_queue, recovery, state
+from ltps.flow.receiver import receive_datagram
+from ltps.flow.sender import deactivate_connection, fill_output
+from ltps.flow.state import view_connection, view_core, view_outgoing
+from ltps.flow.wire import SLOT_COUNT
+from ltps.link.compilation import Bytes, compile_kernel
+from ltps.tensors.memory import get_pointer
+
+_BYTES = np.zeros(1, np.uint8)
+
+
+@compile_kernel(0, 0, 0, 0, _BYTES, 0)
+def queue_payload(
+    core: int, connection: int, serial: int, tag: int, data: Bytes, priority: int
+) -> None:
+    payload_queue.create_payload(
+        view_core(core),
+        view_connection(connection),
+        serial,
+        tag,
+        get_pointer(data),
+        len(data),
+        priority,
+    )
+
+
+@compile_kernel(0)
+def take_results(core_address: int) -> tuple[int, int]:
+    """Return the numbers of `completions` and of `released_serials`, and reset the first."""
+    core, release_count = view_core(core_address), 0
+    while core.first_finished and release_count < state.MAX_RELEASE_COUNT:
+        payload = view_outgoing(core.first_finished)
+        core.released_serials[release_count] = payload.serial
+        core.first_finished, release_count = payload.next_payload, release_count + 1
+        payload_queue.release_reference(payload)
+    completion_count, core.completion_count = core.completion_count, 0
+    return completion_count, release_count
+
+
+@compile_kernel(0, 0)
+def close_connection(core_address: int, address: int) -> None:
+    """Finish its outgoing payloads, and remove every reference to it."""
+    core, connection = view_core(core_address), view_connection(address)
+    while connection.first_payload:
+        payload_queue.finish_payload(core, connection, view_outgoing(connection.first_payload))
+    for slot in range(SLOT_COUNT):
+        if connection.outgoing[slot]:
+            payload_queue.finish_payload(core, connection, view_outgoing(connection.outgoing[slot]))
+    while connection.first_packet:
+        recovery.remove_packet(connection, 0, connection.first_packet)
+    connection.in_flight_size = 0
+    recovery.update_charge(connection)
+    if connection.is_active:
+        previous, following = 0, core.first_active
+        while following != address:
+            previous, following = following, view_connection(following).next_active
+        deactivate_connection(core, previous, connection)
+    bucket = connection.source_word % state.BUCKET_COUNT
+    if core.buckets[bucket] == address:
+        core.buckets[bucket] = connection.next_in_bucket
+    else:
+        other = view_connection(core.buckets[bucket])
+        while other.next_in_bucket != address:
+            other = view_connection(other.next_in_bucket)
+        other.next_in_bucket = connection.next_in_bucket
+
+
+@compile_kernel(0)
+def free_buffer(address: int) -> None:
+    state.free(address)
+
+
+@compile_kernel(0, 0.0)
+def produce_datagrams(core: int, now: float) -> float:
+    return fill_output(view_core(core), now)
+
+
+@compile_kernel(0, _BYTES, 0.0)
+def consume_datagram(core: int, datagram: Bytes, now: float) -> None:
+    receive_datagram(view_core(core), get_pointer(datagram), len(datagram), now, now)

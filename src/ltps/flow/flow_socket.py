@@ -1,0 +1,136 @@
+"""`Flows` on a second socket of the link's UDP port."""
+
+import contextlib
+import ctypes
+import socket
+import struct
+
+import numpy as np
+
+from ltps.config.schema import JobConfig
+from ltps.flow import socket_kernel, state, wire
+from ltps.flow.core import FlowCore
+from ltps.flow.interfaces import PayloadHandler
+from ltps.flow.socket_kernel import INPUT_MESSAGE_COUNT, INPUT_MESSAGE_SIZE
+from ltps.link.interfaces import Peer
+from ltps.link.transport import socket_abi as abi
+from ltps.link.transport.datagram_socket import (
+    DatagramSocket,
+    configure_socket,
+    read_overflow_count,
+)
+from ltps.link.transport.delay_queue import create_delay_queue, grow_delay_queue
+from ltps.link.transport.faults import FaultInjector
+from ltps.logs.link_events import TransportCounters
+
+_SO_ATTACH_REUSEPORT_CBPF = 51
+_LOAD_BYTE, _AND_CONSTANT, _RETURN_ACCUMULATOR = 0x30, 0x54, 0x16
+_RESOLUTION_INTERVAL_S = 1.0
+
+
+def _share_port(link_socket: socket.socket, flow_socket: socket.socket) -> None:
+    """Bind `flow_socket` to the address of `link_socket`, and steer datagrams by their protocol.
+
+    `link_socket` was bound without SO_REUSEPORT, so no other process has the port.
+    """
+    for each in (link_socket, flow_socket):
+        each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    flow_socket.bind(link_socket.getsockname())
+    program = (_LOAD_BYTE, wire.PROTOCOL_BYTE_OFFSET), (_AND_CONSTANT, 1), (_RETURN_ACCUMULATOR, 0)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HxxI", *item) for item in program))
+    option = struct.pack("HP", len(program), ctypes.addressof(code))
+    flow_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, option)
+    # GRO merges only packets of equal TTL, so it then keeps the two protocols apart.
+    ttl = link_socket.getsockopt(socket.IPPROTO_IP, socket.IP_TTL)
+    flow_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, ttl ^ 1)
+
+
+class FlowSocket(FlowCore):
+    def __init__(
+        self,
+        config: JobConfig,
+        secret: bytes,
+        site: str,
+        link: DatagramSocket,
+        faults: FaultInjector,
+        buffer_size: int,
+    ) -> None:
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        uses_gso = configure_socket(self._socket, buffer_size)
+        _share_port(link.udp_socket, self._socket)
+        # The kernel charges a datagram up to about twice its size.
+        capacity = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
+        super().__init__(config, secret, link.network.peer_id, site, capacity)
+        self._network, self._faults = link.network, faults
+        self._revisions: tuple[int, int] | None = None
+        """Of the link's labels and of the fault rules, when the fault paths were set."""
+        self._unresolved_peers: list[Peer] = []
+        self._resolution_time = 0.0
+        self._delayed = create_delay_queue(wire.MAX_CHUNK_SIZE + wire.DATAGRAM_OVERHEAD)
+        self._input_buffers = np.empty((INPUT_MESSAGE_COUNT, INPUT_MESSAGE_SIZE), np.uint8)
+        self._input_iovecs = np.full((INPUT_MESSAGE_COUNT, 2), INPUT_MESSAGE_SIZE, np.int64)
+        self._input_iovecs[:, 0] = abi.get_row_pointers(self._input_buffers)
+        self._input = abi.MessageHeaders(INPUT_MESSAGE_COUNT)
+        self._input.headers[:, abi.IOVECS] = abi.get_row_pointers(self._input_iovecs)
+        self._input.headers[:, abi.IOVEC_COUNT] = 1
+        self._output = abi.MessageHeaders(state.MAX_OUTPUT_COUNT)
+        self._output.controls[:, :2] = abi.SEGMENT_CONTROL_SIZE, abi.SEGMENT_CONTROL_TYPE
+        records = socket_kernel.SocketState.create_array(1)
+        self._io, self._io_address, self._idle_s = (
+            records[0],
+            records.ctypes.data,
+            records["idle_s"],
+        )
+        self._io.descriptor, self._io.uses_gso = self._socket.fileno(), uses_gso
+        self._io.link_descriptor = link.udp_socket.fileno()
+        self._io.wakeup_descriptor = link.wakeup.descriptor
+        self._io.input_headers = self._input.headers.ctypes.data
+        self._io.output_headers = self._output.headers.ctypes.data
+
+    def add_peer(self, peer: Peer) -> None:
+        remote = self._remotes.get(peer.peer_id)
+        if not remote or remote.peer != peer:
+            super().add_peer(peer)
+            self._revisions = None
+            self._resolve_peer(peer)
+
+    def exchange_datagrams(self, handler: PayloadHandler, timer: float) -> tuple[float, bool]:
+        """Return when the wait ended, and whether the link's socket is readable."""
+        faults = self._faults
+        if self._revisions != (revisions := (self._network.revision, faults.revision)):
+            self._revisions = revisions
+            source = self._network.get_peer_label(self._network.peer_id)
+            for remote in self._remotes.values():
+                remote.connection["fault_path"] = faults.find_path(source, remote.peer)
+        now, has_link_input, is_queue_full = socket_kernel.run_flows(
+            self._address, self._io_address, faults.arrays, self._delayed, timer
+        )
+        if is_queue_full:
+            self._delayed = grow_delay_queue(self._delayed)
+        if self._unresolved_peers and now >= self._resolution_time:
+            self._resolution_time = now + _RESOLUTION_INTERVAL_S
+            peers, self._unresolved_peers = self._unresolved_peers, []
+            for peer in peers:
+                self._resolve_peer(peer)
+        self.deliver_payloads(handler, now)
+        return now, has_link_input
+
+    def get_idle_time(self) -> float:
+        """Return the seconds spent waiting for input."""
+        return self._idle_s.item()
+
+    def add_counters(self, counters: TransportCounters) -> None:
+        super().add_counters(counters)
+        counters.send_error_count += int(self._io.send_error_count)
+        counters.socket_overflow_count += read_overflow_count(self._socket)
+
+    def close(self) -> None:
+        super().close()
+        self._socket.close()
+
+    def _resolve_peer(self, peer: Peer) -> None:
+        if remote := self._remotes.get(peer.peer_id):
+            with contextlib.suppress(OSError):
+                remote.connection["socket_address"] = abi.pack_address(peer.address)
+                return
+            self._unresolved_peers.append(peer)

@@ -1,0 +1,169 @@
+"""Matches acknowledgments with sent packets, and detects their loss."""
+
+import math
+
+from ltps.flow import congestion, state, wire
+from ltps.flow.payload_queue import (
+    enqueue_payload,
+    finish_payload,
+    get_group_index,
+    needs_repair,
+    release_reference,
+)
+from ltps.flow.state import Connection, Core, SentPacket, view_outgoing, view_packet, view_path
+from ltps.flow.wire import GROUP_SIZE
+from ltps.link.compilation import Words, jitable
+
+UNRESPONSIVE_PROBE_COUNT = 4
+"""After so many unanswered probes, a peer gets no data and leaves its path's window to others."""
+_MIN_PROBE_MARGIN_S = 0.001
+_MAX_PROBE_INTERVAL_S = 0.25
+_MAX_REORDER_WINDOW_S = 0.01
+_LOST_PACKET_LIFETIME_S = 0.03
+"""A lost packet is remembered for this long, in case it was only reordered."""
+_MAX_SEGMENT_FAILURE_COUNT = 8
+_SEGMENTATION_PAUSE_S = 30.0
+
+
+@jitable
+def get_probe_time(connection: Connection) -> float:
+    if not connection.in_flight_size:
+        return math.inf
+    interval = connection.rtt + max(2 * connection.rtt_deviation, _MIN_PROBE_MARGIN_S)
+    interval *= 1 + connection.probe_count // 4
+    return connection.send_time + min(interval, _MAX_PROBE_INTERVAL_S)
+
+
+@jitable
+def update_charge(connection: Connection) -> None:
+    size = connection.in_flight_size * (connection.probe_count < UNRESPONSIVE_PROBE_COUNT)
+    view_path(connection.path).in_flight_size += size - connection.charged_size
+    connection.charged_size = size
+
+
+@jitable
+def _resolve_packet(core: Core, connection: Connection, packet: SentPacket, is_acked: bool) -> None:
+    """A packet that was resolved as lost may still be resolved as acknowledged."""
+    payload, symbol_index = view_outgoing(packet.payload), packet.symbol_index
+    index = get_group_index(payload, symbol_index)
+    group = state.view_group(payload, index)
+    if not packet.is_lost:
+        connection.in_flight_size -= packet.packet_size
+        group.in_flight_count -= 1
+    if payload.is_finished:
+        return
+    bit = 1 << symbol_index % GROUP_SIZE if symbol_index < payload.chunk_count else 0
+    if not is_acked:
+        group.lost_mask |= bit
+    elif not group.acked_mask & bit:
+        group.acked_mask |= bit
+        group.acked_count += 1
+        if group.acked_count == min(GROUP_SIZE, payload.chunk_count - index * GROUP_SIZE):
+            payload.incomplete_group_count -= 1
+    if not payload.incomplete_group_count:
+        finish_payload(core, connection, payload)
+    elif needs_repair(payload, index):
+        payload.repair_cursor = min(payload.repair_cursor, index)
+        payload.parity_cursor = min(payload.parity_cursor, index)
+        enqueue_payload(connection, payload, payload.priority)
+
+
+@jitable
+def remove_packet(connection: Connection, previous: int, address: int) -> None:
+    packet = view_packet(address)
+    if previous:
+        view_packet(previous).next_packet = packet.next_packet
+    else:
+        connection.first_packet = packet.next_packet
+    if connection.last_packet == address:
+        connection.last_packet = previous
+    release_reference(view_outgoing(packet.payload))
+    state.free(address)
+
+
+@jitable
+def resolve_packets(
+    core: Core, connection: Connection, bitmap: Words, abandoned_number: int, now: float
+) -> None:
+    """Resolve the packets up to the highest acknowledged one. A timer passes an empty `bitmap`."""
+    highest, previous, address = connection.highest_acked, 0, connection.first_packet
+    acked_size = acked_count = lost_count = 0
+    has_acked_segment = has_lost_segment = False
+    send_time, connection.loss_time = -math.inf, math.inf
+    while address and view_packet(address).number <= highest:
+        packet = view_packet(address)
+        following, word = packet.next_packet, (highest >> 6) - (packet.number >> 6)
+        is_acked = word < len(bitmap) and bitmap[word] >> (packet.number & 63) & 1 != 0
+        packet.overtaken_time = min(packet.overtaken_time, now)
+        loss_time = packet.overtaken_time + connection.reorder_window
+        if is_acked:
+            payload = view_outgoing(packet.payload)
+            if packet.number == abandoned_number and not payload.is_finished:
+                finish_payload(core, connection, payload)
+            _resolve_packet(core, connection, packet, is_acked)
+            has_acked_segment |= packet.is_segment
+            connection.acked_count += 1
+            if packet.is_lost:
+                connection.lost_count -= 1
+                delay = min(1.25 * (now - packet.overtaken_time), _MAX_REORDER_WINDOW_S)
+                connection.reorder_window += max(delay - connection.reorder_window, 0.0) / 4
+            else:
+                acked_size, acked_count = acked_size + packet.packet_size, acked_count + 1
+                send_time = packet.send_time
+        elif not packet.is_lost and now >= loss_time:
+            _resolve_packet(core, connection, packet, is_acked)
+            packet.is_lost, send_time = True, packet.send_time
+            has_lost_segment |= packet.is_segment
+            lost_count += 1
+            connection.reorder_window *= 0.97
+        elif not packet.is_lost:
+            connection.loss_time = min(connection.loss_time, loss_time)
+        if is_acked or (packet.is_lost and now > loss_time + _LOST_PACKET_LIFETIME_S):
+            remove_packet(connection, previous, address)
+        else:
+            previous = address
+        address = following
+
+    # Some paths deliver single datagrams, but drop every GSO packet.
+    connection.segment_failure_count += has_lost_segment
+    connection.segment_failure_count *= not has_acked_segment
+    if connection.segment_failure_count == _MAX_SEGMENT_FAILURE_COUNT:
+        connection.segment_failure_count = 0
+        connection.segmentation_time = now + _SEGMENTATION_PAUSE_S
+    connection.lost_count += lost_count
+    if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
+        lost_count = 0  # An outage, or a peer that had not added this one, is not a loss rate.
+    if acked_count + lost_count:
+        path, delay = view_path(connection.path), connection.queue_delay
+        congestion.record_outcomes(path, delay, acked_size, acked_count, lost_count, send_time, now)
+    update_charge(connection)
+
+
+@jitable
+def _find_send_time(connection: Connection, number: int) -> float:
+    """Return infinity if packet `number` is no longer known."""
+    address = connection.first_packet
+    while address and view_packet(address).number < number:
+        address = view_packet(address).next_packet
+    if address and view_packet(address).number == number:
+        return view_packet(address).send_time
+    return connection.probe_time if number == connection.probe_number else math.inf
+
+
+@jitable
+def handle_ack(
+    core: Core, connection: Connection, highest: int, body: Words, arrival_time: float, now: float
+) -> None:
+    path, word = view_path(connection.path), body[wire.RECEIVER_WORD]
+    connection.receive_budget = max(word >> wire.BUDGET_SHIFT, 1) << 10
+    if not path.is_inter_site:
+        path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
+    send_time = _find_send_time(connection, highest)
+    if highest > connection.highest_acked and send_time <= arrival_time:
+        rtt, hold_s = arrival_time - send_time, (word & wire.MAX_HOLD_US) * 1e-6
+        transit = body[wire.ARRIVAL_WORD] * 1e-9 - send_time
+        congestion.record_delays(connection, path, rtt, hold_s, transit, now)
+    connection.highest_acked = highest
+    resolve_packets(core, connection, body[wire.BITMAP_WORD :], body[wire.ABANDONED_WORD], now)
+    connection.probe_count = 0
+    update_charge(connection)

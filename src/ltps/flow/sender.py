@@ -1,0 +1,229 @@
+"""Fills the output buffer with encrypted acknowledgments, probes and symbols."""
+
+import math
+
+from ltps.flow import congestion, payload_queue, recovery, state, wire
+from ltps.flow.parity import encode_parity
+from ltps.flow.payload_queue import NO_SYMBOL
+from ltps.flow.state import Connection, Core, Datagram, Outgoing, view_connection, view_path
+from ltps.flow.wire import HEADER_SIZE
+from ltps.link.burst import IP_UDP_HEADER_SIZE
+from ltps.link.compilation import jitable
+from ltps.link.transport.native import aegis_encrypt
+from ltps.link.transport.socket_abi import MAX_GSO_SEGMENT_COUNT, MAX_GSO_SIZE
+from ltps.tensors.memory import get_pointer, memmove
+
+_MAX_LOSS_RATE = 0.4
+"""Bounds the parity."""
+_MIN_LOSS_RATE = 0.001
+
+
+@jitable
+def _has_room(core: Core) -> bool:
+    """Return whether the output can take a quantum and a probe."""
+    has_bytes = core.output_size + 2**16 + wire.DATAGRAM_OVERHEAD <= state.OUTPUT_BUFFER_SIZE
+    return has_bytes and core.output_count + MAX_GSO_SEGMENT_COUNT < state.MAX_OUTPUT_COUNT
+
+
+@jitable
+def _add_datagram(
+    core: Core, connection: Connection, number: int, tag: int, descriptor: int, body_size: int
+) -> Datagram:
+    """The caller fills the body, or points `body` to it, and then encrypts the datagram."""
+    datagram, size = core.output[core.output_count], body_size + wire.DATAGRAM_OVERHEAD
+    datagram.data = core.output_buffer + core.output_size
+    datagram.connection, datagram.number, datagram.datagram_size = connection.address, number, size
+    datagram.body, datagram.is_continuation = datagram.data + HEADER_SIZE, False
+    header = state.view_words(datagram.data, 3)
+    header[0], header[1], header[2] = core.source_word | number << 32, tag, descriptor
+    core.output_count += 1
+    core.output_size += size
+    core.sent_count += 1
+    connection.sent_size += body_size + wire.PACKET_OVERHEAD
+    return datagram
+
+
+@jitable
+def _encrypt_datagram(core: Core, connection: Connection, datagram: Datagram) -> None:
+    data, size = datagram.data, datagram.datagram_size - wire.DATAGRAM_OVERHEAD
+    is_ack = state.view_words(data, 3)[2] == wire.ACK_DESCRIPTOR
+    core.nonce[0], core.nonce[1] = datagram.number, is_ack
+    nonce, key = get_pointer(core.nonce), get_pointer(connection.send_key)
+    aegis_encrypt(data + HEADER_SIZE, 0, datagram.body, size, data, HEADER_SIZE, 0, nonce, key)
+
+
+@jitable
+def _send_ack(core: Core, connection: Connection, now: float) -> None:
+    highest = lowest = connection.highest_received
+    for index in range(state.ACK_REDUNDANCY):
+        lowest = min(lowest, connection.lowest_numbers[index])
+    word_count = min((highest >> 6) - (lowest >> 6) + 1, wire.MAX_BITMAP_WORD_COUNT)
+    connection.sent_ack_number += 1
+    number, size = connection.sent_ack_number, 8 * (wire.BITMAP_WORD + word_count)
+    datagram = _add_datagram(core, connection, number, highest, wire.ACK_DESCRIPTOR, size)
+    body = state.view_words(datagram.body, size // 8)
+    hold_us = min(int(max(now - connection.highest_arrival_time, 0.0) * 1e6), wire.MAX_HOLD_US)
+    count = min(max(core.sender_count, core.previous_sender_count, 1), wire.MAX_SENDER_COUNT)
+    budget = core.receive_capacity // count >> 10 << wire.BUDGET_SHIFT
+    body[wire.ARRIVAL_WORD] = int(connection.highest_arrival_time * 1e9)
+    body[wire.RECEIVER_WORD] = hold_us | count << wire.SENDER_COUNT_SHIFT | budget
+    body[wire.ABANDONED_WORD], connection.ack_time = connection.abandoned_number, math.inf
+    for index in range(word_count):
+        word = ((highest >> 6) - index) % state.HISTORY_WORD_COUNT
+        body[wire.BITMAP_WORD + index] = connection.history[word]
+    _encrypt_datagram(core, connection, datagram)
+
+
+@jitable
+def _send_probe(core: Core, connection: Connection, now: float) -> None:
+    connection.sent_number = connection.probe_number = number = connection.sent_number + 1
+    connection.send_time = connection.probe_time = now
+    datagram = _add_datagram(core, connection, number, 0, wire.PROBE_DESCRIPTOR, 0)
+    _encrypt_datagram(core, connection, datagram)
+
+
+@jitable
+def _add_symbol(
+    core: Core, connection: Connection, payload: Outgoing, index: int, is_repair: bool, now: float
+) -> None:
+    if payload.slot == payload_queue.NO_SLOT:
+        payload_queue.assign_slot(connection, payload)
+    descriptor = payload.payload_size | payload.slot << wire.SLOT_SHIFT | index << wire.INDEX_SHIFT
+    descriptor |= wire.PROTOCOL_FLAG | (wire.REPAIR_FLAG if is_repair else 0)
+    descriptor |= wire.PHASE_FLAG if connection.phases[payload.slot] else 0
+    connection.sent_number = number = connection.sent_number + 1
+    size, offset = payload.chunk_size, index * payload.chunk_size
+    datagram = _add_datagram(core, connection, number, payload.tag, descriptor, size)
+    if index >= payload.chunk_count:
+        encode_parity(core, payload, index - payload.chunk_count, datagram.body)
+    elif offset + size > payload.payload_size:
+        length = payload.payload_size - offset
+        memmove(datagram.body, payload.data + offset, length)
+        state.memset(datagram.body + length, 0, size - length)
+    else:
+        datagram.body = payload.data + offset
+
+    address = state.allocate_record(state.PACKET_RECORD_SIZE)
+    packet = state.view_packet(address)
+    packet.number, packet.payload, packet.symbol_index = number, payload.address, index
+    packet.packet_size, packet.send_time = size + wire.PACKET_OVERHEAD, now
+    packet.overtaken_time = math.inf
+    if connection.last_packet:
+        state.view_packet(connection.last_packet).next_packet = address
+    else:
+        connection.first_packet = address
+    connection.last_packet, connection.send_time = address, now
+    connection.in_flight_size += packet.packet_size
+    payload.reference_count += 1
+    state.view_group(payload, payload_queue.get_group_index(payload, index)).in_flight_count += 1
+
+
+@jitable
+def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> None:
+    """Send symbols of one rank, and request an acknowledgment with the last."""
+    path, start, start_size = view_path(connection.path), core.output_count, core.output_size
+    loss_rate = min(congestion.get_loss_rate(path.losses), _MAX_LOSS_RATE)
+    is_lossy = loss_rate > _MIN_LOSS_RATE
+    room = congestion.get_receiver_window(connection, path) - connection.in_flight_size
+    quantum_size, previous_packet = min(congestion.get_quantum_size(path), room), 0
+    while True:
+        address = payload_queue.find_sendable_payload(connection)
+        if not address:
+            break
+        payload, size = state.view_outgoing(address), core.output_size - start_size
+        datagram_size = payload.chunk_size + wire.DATAGRAM_OVERHEAD
+        is_full = size + datagram_size > MAX_GSO_SIZE or size >= quantum_size
+        if payload.rank != rank or is_full or core.output_count - start == MAX_GSO_SEGMENT_COUNT:
+            break
+        if rank == payload.priority:
+            index, is_repair = payload_queue.take_required_chunk(core, payload)
+        else:
+            index, is_repair = payload_queue.take_redundant_symbol(payload, loss_rate), True
+        if index != NO_SYMBOL:
+            _add_symbol(core, connection, payload, index, is_repair, now)
+            is_equal = previous_packet and core.output[core.output_count - 2].datagram_size == (
+                datagram_size
+            )
+            if is_equal and now >= connection.segmentation_time:
+                core.output[core.output_count - 1].is_continuation = True
+                state.view_packet(previous_packet).is_segment = True
+                state.view_packet(connection.last_packet).is_segment = True
+            previous_packet = connection.last_packet
+        elif rank == payload.priority and is_lossy and core.has_error_correction:
+            parity_rank = rank + payload_queue.PARITY_RANK_OFFSET
+            payload_queue.enqueue_payload(connection, payload, parity_rank)
+        else:
+            payload_queue.dequeue_payload(connection, payload)
+    if core.output_count == start:
+        return
+    state.view_words(core.output[core.output_count - 1].data, 3)[2] |= wire.ACK_REQUEST_FLAG
+    for index in range(start, core.output_count):
+        _encrypt_datagram(core, connection, core.output[index])
+    if is_lossy and not core.has_error_correction and not connection.first_payload:
+        _send_probe(core, connection, now)  # Its acknowledgment reveals a lost tail.
+    core.service_serial = connection.service_serial = core.service_serial + 1
+    size = core.output_size - start_size + (core.output_count - start) * IP_UDP_HEADER_SIZE
+    congestion.record_quantum(path, size, now)
+    recovery.update_charge(connection)
+
+
+@jitable
+def _select_connection(core: Core, now: float) -> tuple[int, int, float]:
+    """Return the connection that sends next, or 0, and its rank; and the time of the next timer."""
+    selected = selected_rank = selected_serial = 0
+    address, timer = core.first_active, math.inf
+    while address:
+        connection = view_connection(address)
+        path, payload = view_path(connection.path), payload_queue.find_sendable_payload(connection)
+        timer = min(timer, connection.ack_time, connection.loss_time)
+        timer = min(timer, recovery.get_probe_time(connection))
+        is_responsive = connection.probe_count < recovery.UNRESPONSIVE_PROBE_COUNT
+        has_budget = connection.in_flight_size < congestion.get_receiver_window(connection, path)
+        if payload and is_responsive and has_budget:
+            rank, serial = state.view_outgoing(payload).rank, connection.service_serial
+            if path.in_flight_size >= path.window:
+                path.is_limited = True
+            elif path.pacing_time > now:
+                path.is_limited |= congestion.get_pacing_rate(path) < path.max_rate
+                timer = min(timer, path.pacing_time)
+            elif not selected or (rank, serial) < (selected_rank, selected_serial):
+                selected, selected_rank, selected_serial = address, rank, serial
+        address = connection.next_active
+    return selected, selected_rank, timer
+
+
+@jitable
+def deactivate_connection(core: Core, previous: int, connection: Connection) -> None:
+    connection.is_active = False
+    if previous:
+        view_connection(previous).next_active = connection.next_active
+    else:
+        core.first_active = connection.next_active
+
+
+@jitable
+def fill_output(core: Core, now: float) -> float:
+    """Replace the output with what is due. Return the next timer, or `now` if it is full."""
+    core.output_count = core.output_size = previous = 0
+    address = core.first_active
+    while address and _has_room(core):
+        connection = view_connection(address)
+        if now >= connection.ack_time:
+            _send_ack(core, connection, now)
+        if now >= connection.loss_time:
+            recovery.resolve_packets(core, connection, state.view_words(address, 0), 0, now)
+        if now >= recovery.get_probe_time(connection):
+            connection.probe_count += 1
+            _send_probe(core, connection, now)
+            recovery.update_charge(connection)
+        if connection.first_payload or connection.in_flight_size or connection.ack_time < math.inf:
+            previous = address
+        else:
+            deactivate_connection(core, previous, connection)
+        address = connection.next_active
+    while _has_room(core):
+        address, rank, timer = _select_connection(core, now)
+        if not address:
+            return timer
+        _send_quantum(core, view_connection(address), rank, now)
+    return now

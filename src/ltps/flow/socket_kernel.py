@@ -1,0 +1,201 @@
+"""Runs the protocol on its socket, without the GIL, until Python has work."""
+
+import errno
+import math
+import select
+from typing import Annotated
+
+from ltps.flow import state
+from ltps.flow.receiver import receive_datagram
+from ltps.flow.sender import fill_output
+from ltps.flow.state import MAX_OUTPUT_COUNT, Core, view_words
+from ltps.link.compilation import Record, Words, compile_kernel, jitable
+from ltps.link.transport import delay_queue, native
+from ltps.link.transport import socket_abi as abi
+from ltps.link.transport.delay_queue import DelayQueue
+from ltps.link.transport.fault_kernel import FaultArrays, draw_uniform, plan_datagram
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.io_thread import NO_DESCRIPTOR
+from ltps.link.transport.socket_reader import parse_control_messages
+from ltps.tensors.memory import get_pointer, memmove
+
+INPUT_MESSAGE_COUNT = 16
+INPUT_MESSAGE_SIZE = 2**16
+_MAX_OVERTIME_S = 0.001
+"""While datagrams can be sent or read, Python waits this long after it has got work."""
+_COALESCING_S = 0.0002
+"""The pause between reads within a quantum, which saves a wake-up per datagram."""
+
+
+class SocketState(Record):
+    descriptor: int
+    link_descriptor: int
+    wakeup_descriptor: int
+    uses_gso: bool
+    input_headers: int
+    output_headers: int
+    iovecs: Annotated[Words, int, 2 * MAX_OUTPUT_COUNT]
+    message_count: int
+    iovec_count: int
+    segment_size: int
+    """Of the last message, or 0 if no datagram can join it."""
+    poll_words: Annotated[Words, int, 5]
+    """Three `struct pollfd` and a `struct timespec`."""
+    empty_time: float
+    """When the socket was last found empty."""
+    idle_s: float
+    send_error_count: int
+
+
+_SOCKET_STATE = SocketState.create_array(0).dtype
+
+
+@state.array_view
+def _view_header(headers: int, index: int) -> Words:
+    return view_words(headers + 64 * index, 8)
+
+
+@jitable
+def _flush_messages(io: SocketState) -> None:
+    """Send the messages, dropping those that the kernel refuses."""
+    start = 0
+    while start < io.message_count:
+        headers = io.output_headers + 64 * start
+        result = native.sendmmsg(io.descriptor, headers, io.message_count - start, 0)
+        error_number = native.read_errno() if result <= 0 else 0
+        if error_number not in (0, errno.EINTR):
+            count = _view_header(headers, 0)[abi.IOVEC_COUNT]
+            if count > 1 and error_number == errno.EIO:  # The device has no checksum offload.
+                io.uses_gso = False
+            result = io.message_count - start if error_number == errno.EAGAIN else 1
+            io.send_error_count += result
+        start += max(result, 0)
+    io.message_count = io.iovec_count = io.segment_size = 0
+
+
+@jitable
+def _queue_datagram(io: SocketState, address: int, data: int, size: int, can_join: bool) -> None:
+    """`data` must stay valid until `_flush_messages`."""
+    if io.iovec_count == MAX_OUTPUT_COUNT:
+        _flush_messages(io)
+    io.iovecs[2 * io.iovec_count], io.iovecs[2 * io.iovec_count + 1] = data, size
+    io.iovec_count += 1
+    if can_join and io.uses_gso and size == io.segment_size:
+        header = _view_header(io.output_headers, io.message_count - 1)
+        count = header[abi.IOVEC_COUNT] + 1
+        has_room = count <= abi.MAX_GSO_SEGMENT_COUNT and count * size <= abi.MAX_GSO_SIZE
+        if has_room and view_words(header[abi.NAME], 1)[0] == address:
+            header[abi.IOVEC_COUNT], header[abi.CONTROL_SIZE] = count, abi.SEGMENT_CONTROL_SIZE
+            return
+    header = _view_header(io.output_headers, io.message_count)
+    header[abi.IOVECS] = get_pointer(io.iovecs) + 16 * (io.iovec_count - 1)
+    header[abi.IOVEC_COUNT], header[abi.CONTROL_SIZE] = 1, 0
+    view_words(header[abi.NAME], 1)[0], view_words(header[abi.CONTROL], 3)[2] = address, size
+    io.message_count, io.segment_size = io.message_count + 1, size
+
+
+@jitable
+def _send_output(
+    core: Core, io: SocketState, faults: FaultArrays, delayed: DelayQueue, now: float
+) -> None:
+    """Pass the output through the fault rules, and send it with the delayed datagrams now due."""
+    for index in range(core.output_count):
+        datagram = core.output[index]
+        connection, size = state.view_connection(datagram.connection), datagram.datagram_size
+        address = connection.socket_address
+        if not address:
+            io.send_error_count += 1
+            continue
+        if not datagram.is_continuation:
+            io.segment_size = 0
+        for copy in range(plan_datagram(faults, connection.fault_path, size, now)):
+            delivery = faults.deliveries[copy]
+            if not delivery.delay and not delivery.is_corrupt:
+                _queue_datagram(io, address, datagram.data, size, True)
+                continue
+            row = delay_queue.push_row(delayed, now + delivery.delay)
+            delayed.datagrams[row].address, delayed.datagrams[row].datagram_size = address, size
+            delayed.datagrams[row].descriptor = now >= connection.segmentation_time
+            memmove(get_pointer(delayed.rows[row]), datagram.data, size)
+            if delivery.is_corrupt:
+                bit = int(draw_uniform(faults.state[0]) * 8 * size)
+                delayed.rows[row, bit >> 3] ^= 1 << (bit & 7)
+    while delay_queue.get_release_time(delayed) <= now:
+        row = delay_queue.pop_row(delayed)
+        item, data = delayed.datagrams[row], get_pointer(delayed.rows[row])
+        _queue_datagram(io, item.address, data, item.datagram_size, item.descriptor != 0)
+    _flush_messages(io)
+
+
+@jitable
+def _read_input(core: Core, io: SocketState) -> bool:
+    """Return whether more may be waiting."""
+    for index in range(INPUT_MESSAGE_COUNT):
+        _view_header(io.input_headers, index)[abi.CONTROL_SIZE] = 8 * abi.CONTROL_WORD_COUNT
+    start_time = native.read_time()
+    count = native.recvmmsg(
+        io.descriptor, io.input_headers, INPUT_MESSAGE_COUNT, abi.MSG_DONTWAIT, 0
+    )
+    real_ns, now = native.read_clock_ns(native.CLOCK_REALTIME), native.read_time()
+    for index in range(count):
+        header = _view_header(io.input_headers, index)
+        control = view_words(header[abi.CONTROL], abi.CONTROL_WORD_COUNT)
+        segment_size, timestamp_ns = parse_control_messages(control, header[abi.CONTROL_SIZE])
+        data, size = view_words(header[abi.IOVECS], 1)[0], header[abi.TRANSFERRED_SIZE]
+        age_s = max(real_ns - timestamp_ns, 0) * 1e-9 if timestamp_ns else 0.0
+        arrival_time = max(now - age_s, io.empty_time)  # The real-time clock can step.
+        segment_size = segment_size or INPUT_MESSAGE_SIZE
+        for offset in range(0, max(size, 1), segment_size):
+            if core.completion_count < state.MAX_INPUT_COUNT:
+                length = min(segment_size, size - offset)
+                receive_datagram(core, data + offset, length, arrival_time, now)
+    if count < INPUT_MESSAGE_COUNT:
+        io.empty_time = start_time
+    return count == INPUT_MESSAGE_COUNT
+
+
+@jitable
+def _wait_for_input(io: SocketState, descriptor: int, timeout: float) -> tuple[bool, bool, bool]:
+    """Return whether `descriptor` is readable, the link's socket is, and a wake-up has arrived."""
+    words, events = io.poll_words, select.POLLIN << 32
+    words[0], words[1] = descriptor & 0xFFFFFFFF | events, io.link_descriptor & 0xFFFFFFFF | events
+    words[2] = io.wakeup_descriptor | events
+    words[3], words[4] = divmod(math.ceil(max(timeout, 0.0) * 1e9), 1_000_000_000)
+    is_interrupted = native.ppoll(get_pointer(words), 3, get_pointer(words) + 24, 0) < 0
+    if words[2] >> 48:
+        native.eventfd_read(io.wakeup_descriptor, get_pointer(words) + 24)
+    return words[0] >> 48 != 0, words[1] >> 48 != 0, words[2] >> 48 != 0 or is_interrupted
+
+
+@compile_kernel(0, 0, FaultInjector().arrays, delay_queue.create_delay_queue(1), 0.0, nogil=True)
+def run_flows(
+    core_address: int, io_address: int, faults: FaultArrays, delayed: DelayQueue, timer: float
+) -> tuple[float, bool, bool]:
+    """Run until a payload is complete, `timer` is reached, or another descriptor is readable.
+
+    Return the time, whether the link's socket is readable, and whether `delayed` must grow.
+    """
+    core, io = state.view_core(core_address), state.view_array(io_address, 1, _SOCKET_STATE)[0]
+    now, wait_end, has_link_input = native.read_time(), 0.0, False
+    due_time, core.has_partial_input = max(timer, now), False
+    while delay_queue.has_room_for_batch(delayed, faults):
+        is_coalescing = core.has_partial_input and wait_end > now
+        timeout = min(wait_end - now, _COALESCING_S) if is_coalescing else wait_end - now
+        descriptor = NO_DESCRIPTOR if is_coalescing else io.descriptor
+        is_readable, has_link_input, is_woken = _wait_for_input(io, descriptor, timeout)
+        io.idle_s += native.read_time() - now if timeout > 0 else 0.0
+        core.has_partial_input = False
+        has_input = (is_readable or is_coalescing) and _read_input(core, io)
+        now = native.read_time()
+        wait_end = fill_output(core, now)
+        _send_output(core, io, faults, delayed, now)
+        is_busy = has_input or wait_end <= now
+        if core.completion_count or has_link_input or is_woken:
+            due_time = min(due_time, now)
+        now = native.read_time()
+        is_crowded = core.completion_count > state.MAX_INPUT_COUNT // 4
+        if now >= due_time + _MAX_OVERTIME_S * is_busy or is_crowded:
+            return now, has_link_input, False
+        wait_end = min(wait_end, due_time, delay_queue.get_release_time(delayed))
+        wait_end *= not is_busy
+    return now, has_link_input, True

@@ -1,0 +1,349 @@
+"""The records of the protocol. They refer to each other by address, and 0 is no record.
+
+A kernel therefore takes one integer instead of tables, and nothing moves when peers are added.
+Python owns the core, the connections and the paths. Kernels allocate and free the other records.
+"""
+
+import math
+from typing import Annotated, Any
+
+import numpy as np
+from numba import carray, njit, types
+from numba.extending import register_jitable
+
+from ltps.flow.wire import MAX_CHUNK_SIZE, SLOT_COUNT
+from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Record, Words, jitable
+from ltps.link.erasure_code import Interpolator, SymbolSet
+from ltps.tensors.memory import bind_symbol, libc
+
+HISTORY_WORD_COUNT = 64
+ACK_REDUNDANCY = 4
+"""The number of acknowledgments that report each packet."""
+ABANDONED_TAG_COUNT = 64
+BUCKET_COUNT = 256
+MAX_OUTPUT_COUNT = 256
+OUTPUT_BUFFER_SIZE = 3 * 2**16
+MAX_INPUT_COUNT = 1024
+"""The most datagrams that may be passed to the receiver before its completions are taken."""
+COMPLETION_SIZE = 6
+"""Words: the connection, the tag, the buffer, the size, the chunk count and the lost count."""
+MAX_RELEASE_COUNT = 256
+FREE, RECEIVING, COMPLETE, ABANDONED = range(4)
+ABSENT, RECEIVED = range(2)
+"""The state of an incoming chunk. A higher one is the point of the parity that it holds."""
+
+malloc = bind_symbol(libc, "malloc", "p", "p")
+calloc = bind_symbol(libc, "calloc", "pp", "p")
+free = bind_symbol(libc, "free", "p")
+memset = bind_symbol(libc, "memset", "pip", "p")
+
+
+class LossCounts(Record):
+    """Decaying counts of datagrams."""
+
+    total: float
+    lost: float
+
+
+class Path(Record):
+    """The congestion state of a bottleneck: the link to another site, or a local peer's port."""
+
+    is_inter_site: bool
+    sender_count: int = 1
+    """The processes that share the bottleneck."""
+    window: float
+    in_flight_size: int
+    max_rate: float = math.inf
+    pacing_time: float = -math.inf
+    min_rtt: float
+    """0 until it is measured. Like `network_rtt`, it excludes the receiver's delay."""
+    network_rtt: float
+    target_delay: float
+    round_start_time: float = -math.inf
+    round_size: int
+    round_delay_sum: float
+    """Weighted by bytes."""
+    round_lost_size: int
+    is_limited: bool
+    """The window or the pacer has delayed data in this round."""
+    empty_round_count: int
+    is_starting: bool = True
+    """The window doubles in each round with an empty queue, until a queue has been long."""
+    interval_start_time: float = -math.inf
+    interval_size: int
+    max_delivery_rate: float
+    loss_delay: float
+    """The mean queueing delay of the datagrams around lost ones."""
+    reduction_time: float = -math.inf
+    losses: LossCounts
+    short_queue_losses: LossCounts
+    long_queue_losses: LossCounts
+
+
+class Group(Record):
+    """What the sender knows of a group. The masks have a bit per chunk."""
+
+    acked_mask: int
+    lost_mask: int
+    acked_count: int
+    """Of distinct symbols. The receiver has the group once this reaches its number of chunks."""
+    in_flight_count: int
+    parity_count: int
+
+
+class Outgoing(Record):
+    """A payload at its sender. Its groups follow it in memory."""
+
+    address: int
+    next_payload: int
+    serial: int
+    tag: int
+    data: int
+    payload_size: int
+    priority: int
+    rank: int
+    """The priority of what it sends next, or -1 while it is not in its connection's queue."""
+    slot: int
+    """-1 until the first chunk is sent."""
+    chunk_size: int
+    chunk_count: int
+    next_chunk: int
+    repair_cursor: int
+    """No group before this one needs a repair."""
+    parity_cursor: int
+    incomplete_group_count: int
+    is_finished: bool
+    reference_count: int
+    """The sent packets that refer to it, and one more until Python has released `data`."""
+
+
+class SentPacket(Record):
+    next_packet: int
+    number: int
+    payload: int
+    symbol_index: int
+    packet_size: int
+    send_time: float
+    overtaken_time: float
+    """When a later packet was acknowledged, or infinity."""
+    is_lost: bool
+    is_segment: bool
+    """It was part of a GSO packet."""
+
+
+class Incoming(Record):
+    """A slot at the receiver. `data` holds the chunks, a state per chunk and a count per group."""
+
+    state: int
+    phase: int
+    tag: int
+    data: int
+    payload_size: int
+    chunk_size: int
+    chunk_count: int
+    received_count: int
+    lost_count: int
+    stale_number: int
+    """No packet up to this number belongs to the present payload."""
+    highest_number: int
+
+
+class Connection(Record):
+    address: int
+    next_in_bucket: int
+    next_active: int
+    is_active: bool
+    source_word: int
+    socket_address: int
+    fault_path: int
+    path: int
+    send_key: Annotated[Words, int, 2]
+    receive_key: Annotated[Words, int, 2]
+    sent_size: int
+    acked_count: int
+    lost_count: int
+
+    first_payload: int
+    """The queue of payloads with something to send, by rank and then by age."""
+    last_inserted: int
+    service_serial: int
+    sent_number: int
+    first_packet: int
+    last_packet: int
+    in_flight_size: int
+    charged_size: int
+    """The part of `in_flight_size` that counts against the path's window."""
+    receive_budget: int = 32768
+    send_time: float
+    loss_time: float = math.inf
+    reorder_window: float
+    probe_count: int
+    """Since the last acknowledgment."""
+    probe_number: int
+    probe_time: float
+    rtt: float = 0.01
+    rtt_deviation: float
+    min_rtt: float = math.inf
+    next_min_rtt: float = math.inf
+    min_rtt_expiry: float = -math.inf
+    base_transit: float = math.inf
+    """The one-way delay without queueing, plus the offset between the clocks."""
+    queue_delay: float
+    received_ack_number: int
+    highest_acked: int
+    segment_failure_count: int
+    segmentation_time: float = -math.inf
+    """GSO is not used before this time."""
+    used_slot_count: int
+    free_slots: Annotated[Bytes, np.uint8, SLOT_COUNT]
+    """A stack whose top is at `used_slot_count`."""
+    phases: Annotated[Bytes, np.uint8, SLOT_COUNT]
+    outgoing: Annotated[Words, int, SLOT_COUNT]
+
+    highest_received: int
+    highest_arrival_time: float
+    ack_time: float = math.inf
+    sent_ack_number: int
+    abandoned_number: int
+    input_epoch: int = -2
+    lowest_numbers: Annotated[Words, int, ACK_REDUNDANCY]
+    """For each recent acknowledgment, the lowest number that it was the first to report."""
+    history: Annotated[Words, int, HISTORY_WORD_COUNT]
+    """A ring with a bit per received packet number."""
+    abandoned_tag_count: int
+    abandoned_tags: Annotated[Words, int, ABANDONED_TAG_COUNT]
+    """A ring of tags that were abandoned before any chunk arrived; -1 is unused."""
+    incoming: Annotated[np.ndarray, Incoming, SLOT_COUNT]
+
+
+class Datagram(Record):
+    """A datagram in the output buffer."""
+
+    connection: int
+    data: int
+    datagram_size: int
+    body: int
+    """Where the plaintext is, until it is encrypted."""
+    number: int
+    is_continuation: bool
+    """It may join the previous datagram's GSO packet."""
+
+
+class Core(Record):
+    source_word: int
+    max_chunk_size: int
+    has_error_correction: bool
+    receive_capacity: int
+    first_active: int
+    first_finished: int
+    service_serial: int
+    unsent_size: int
+    input_epoch: int
+    sender_count: int
+    previous_sender_count: int
+    sent_count: int
+    received_count: int
+    rejected_count: int
+    unknown_count: int
+    duplicate_count: int
+    recovered_count: int
+    has_partial_input: bool
+    """The last chunk did not end its sender's quantum."""
+    nonce: Annotated[Words, int, 2]
+    buckets: Annotated[Words, int, BUCKET_COUNT]
+    """Chains of connections, by `source_word`."""
+    output_buffer: int
+    output_size: int
+    output_count: int
+    output: Annotated[np.ndarray, Datagram, MAX_OUTPUT_COUNT]
+    completion_count: int
+    completions: Annotated[Words, int, MAX_INPUT_COUNT * COMPLETION_SIZE]
+    released_serials: Annotated[Words, int, MAX_RELEASE_COUNT]
+    plaintext: Annotated[Words, int, MAX_CHUNK_SIZE // 8]
+    symbol_table: int
+    loaded_serial: int
+    """The payload whose group `loaded_group` is in the symbol table, or 0."""
+    loaded_group: int
+    known_symbols: SymbolSet
+    interpolator: Interpolator
+
+
+_CORE, _CONNECTION, _PATH, _OUTGOING, _GROUP, _PACKET = (
+    record_type.create_array(0).dtype
+    for record_type in (Core, Connection, Path, Outgoing, Group, SentPacket)
+)
+OUTGOING_SIZE, GROUP_RECORD_SIZE, PACKET_RECORD_SIZE = (
+    dtype.itemsize for dtype in (_OUTGOING, _GROUP, _PACKET)
+)
+
+
+def array_view(function: F) -> F:
+    """`jitable` for a function that returns a view, which Numba allows only with its runtime."""
+    return register_jitable(**JIT_OPTIONS | {"_nrt": True})(function)
+
+
+@njit(types.voidptr(types.uintp), cache=True)
+def _cast_address(address: Any) -> Any:
+    return address
+
+
+@array_view
+def view_array(address: int, shape: Any, dtype: Any) -> Any:
+    return carray(_cast_address(np.uintp(address)), shape, dtype)
+
+
+@array_view
+def view_words(address: int, count: int) -> Words:
+    return view_array(address, count, np.int64)
+
+
+@array_view
+def view_bytes(address: int, count: int) -> Bytes:
+    return view_array(address, count, np.uint8)
+
+
+@jitable
+def view_core(address: int) -> Core:
+    return view_array(address, 1, _CORE)[0]
+
+
+@jitable
+def view_connection(address: int) -> Connection:
+    return view_array(address, 1, _CONNECTION)[0]
+
+
+@jitable
+def view_path(address: int) -> Path:
+    return view_array(address, 1, _PATH)[0]
+
+
+@jitable
+def view_outgoing(address: int) -> Outgoing:
+    return view_array(address, 1, _OUTGOING)[0]
+
+
+@jitable
+def view_packet(address: int) -> SentPacket:
+    return view_array(address, 1, _PACKET)[0]
+
+
+@jitable
+def view_group(payload: Outgoing, index: int) -> Group:
+    return view_array(payload.address + OUTGOING_SIZE + index * GROUP_RECORD_SIZE, 1, _GROUP)[0]
+
+
+@jitable
+def allocate_record(size: int) -> int:
+    """Return zeroed memory."""
+    address = calloc(1, size)
+    if not address:
+        raise MemoryError("calloc failed for a record of the flow transport")
+    return address
+
+
+@jitable
+def activate_connection(core: Core, connection: Connection) -> None:
+    """Only active connections are scanned for timers and data."""
+    if not connection.is_active:
+        connection.is_active, connection.next_active = True, core.first_active
+        core.first_active = connection.address

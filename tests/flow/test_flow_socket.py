@@ -1,0 +1,104 @@
+"""Flows and the link on one loopback port, with each event loop in its own thread."""
+
+import queue
+import socket
+import threading
+from concurrent.futures import Future
+
+import pytest
+
+from benchmarks.transport.traffic import create_config
+from ltps.link.interfaces import Peer
+from ltps.link.transport.event_loop import EventLoop
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.faults_file import FaultFile, FaultRule
+from tests.flow.virtual_network import create_payload
+from tests.link.support import NumberedMessage, Recorder
+
+
+class Host(Recorder):
+    def __init__(self, index, rule, mtu):
+        super().__init__()
+        self.inputs = queue.Queue()
+        faults = FaultInjector(FaultFile(rule=[FaultRule(**rule)] if rule else []), str(index))
+        self.loop = EventLoop(create_config(mtu=mtu), b"secret", ("127.0.0.1", 0), self, faults)
+        self.peer = Peer(self.loop.network.peer_id, self.loop.address, "server", index, "a")
+        self.loop.network.set_identity(self.peer)
+        self.flows = self.loop.open_flows("a")
+        self.flows.set_mtu(mtu)
+        self.thread = threading.Thread(target=self.loop.run, args=[self])
+        self.thread.start()
+
+    def handle_message(self, source, message, now):
+        self.inputs.put(message)
+
+    def handle_payload(self, source, tag, payload, counts, now):
+        self.inputs.put((source, tag, payload.tobytes()))
+
+    def call_in_loop(self, function, *arguments):
+        future = Future()
+        self.loop.call_soon(lambda _: future.set_result(function(*arguments)))
+        return future.result(30)
+
+    def send_payload(self, destination, tag, payload):
+        self.call_in_loop(self.flows.add_peer, destination.peer)
+        self.call_in_loop(self.flows.send_payload, destination.peer.peer_id, tag, payload, 0)
+
+
+@pytest.fixture
+def start_hosts():
+    hosts = []
+
+    def start(rule=None, mtu=1500):
+        hosts.extend(Host(index, rule, mtu) for index in range(2))
+        return hosts
+
+    yield start
+    for host in hosts:
+        host.loop.stop()
+        host.thread.join()
+        host.loop.close()
+
+
+FAULTS = {"drop": 0.1, "duplicate": 0.05, "reorder": 0.05, "corrupt": 0.02, "jitter_ms": 1}
+
+
+@pytest.mark.parametrize(("rule", "mtu"), [(None, 1500), (None, 9000), (FAULTS, 1500)])
+def test_payloads_and_messages_share_a_port(start_hosts, rule, mtu):
+    sender, receiver = start_hosts(rule, mtu)
+    receiver.call_in_loop(receiver.flows.add_peer, sender.peer)
+    sender.call_in_loop(sender.loop.network.add_peer, receiver.peer)
+    expected = []
+    for tag, size in enumerate([50, 3_000_000, 20_000, 1, 500_001] * 3):
+        payload, message = create_payload(size, tag), NumberedMessage(tag)
+        sender.send_payload(receiver, tag, payload)
+        sender.call_in_loop(sender.loop.network.send_message, receiver.peer.peer_id, message)
+        expected += [(sender.peer.peer_id, tag, payload.tobytes()), message]
+    assert {receiver.inputs.get(timeout=30) for _ in expected} == set(expected)
+    counters = receiver.call_in_loop(receiver.loop.collect_counters)
+    assert (counters.rejected_datagram_count > 0) == bool(rule)
+    assert (counters.duplicate_datagram_count > 0) == bool(rule)
+    counters = sender.call_in_loop(sender.loop.collect_counters)
+    assert counters.sent_bytes_by_site["a"] > 10_500_000
+    assert counters.send_error_count == 0
+
+
+def test_payload_waits_for_add_peer_and_garbage_is_counted(start_hosts):
+    sender, receiver = start_hosts()
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other:
+        for size in (0, 5, 23, 57, 20_000):
+            other.sendto(b"\xff" * size, receiver.peer.address)
+    payload = create_payload(100_000)
+    sender.send_payload(receiver, 1, payload)
+    while not receiver.call_in_loop(receiver.loop.collect_counters).unknown_source_count:
+        pass
+    assert receiver.inputs.empty()
+    receiver.call_in_loop(receiver.flows.add_peer, sender.peer)
+    assert receiver.inputs.get(timeout=30) == (sender.peer.peer_id, 1, payload.tobytes())
+    assert receiver.call_in_loop(receiver.loop.collect_counters).rejected_datagram_count == 5
+
+
+def test_shared_port_stays_exclusive(start_hosts):
+    host, _ = start_hosts()
+    with pytest.raises(OSError, match="in use"):
+        EventLoop(create_config(), b"secret", host.peer.address, Recorder())

@@ -1,0 +1,95 @@
+"""`SimulatedFlows` on a virtual clock, with the fault rules as the network."""
+
+import heapq
+import itertools
+import math
+
+import numpy as np
+
+from benchmarks.transport.traffic import create_config
+from ltps.flow.simulated import SimulatedFlows
+from ltps.link.interfaces import Peer
+from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.faults_file import FaultFile, FaultRule
+from ltps.logs.link_events import TransportCounters
+
+LATENCY_S = 50e-6
+
+
+def create_payload(size, seed=0):
+    return np.random.default_rng(seed).integers(0, 256, size, np.uint8)
+
+
+class VirtualHost:
+    def __init__(self, index, site, config, peer_id):
+        self.peer = Peer(peer_id, ("", index), "server", index, site)
+        self.flows = SimulatedFlows(config, b"secret", peer_id, site)
+        self.flows.set_mtu(config.transport.mtu)
+        self.timer = math.inf
+        self.deliveries = []
+        """(source, tag, payload, counts, time)"""
+
+    def handle_payload(self, *delivery):
+        self.deliveries.append(delivery)
+
+    def send_payload(self, destination, tag, payload, priority=0):
+        self.flows.send_payload(destination.peer.peer_id, tag, payload, priority)
+        self.timer = 0.0
+
+    def get_counters(self):
+        counters = TransportCounters(0, 0, {}, 0, 0, {}, 0.0, 0)
+        self.flows.add_counters(counters)
+        return counters
+
+
+class VirtualNetwork:
+    """Host i is in site `sites[i]`. A rule with a rate is one queue for all that it matches."""
+
+    def __init__(self, sites="ab", rules=(), seed=0, peer_ids=None, **transport_options):
+        config = create_config(sites.count("a"), **transport_options)
+        peer_ids = peer_ids or [np.random.default_rng(i).bytes(16) for i in range(len(sites))]
+        self.hosts = [VirtualHost(i, site, config, peer_ids[i]) for i, site in enumerate(sites)]
+        for host, other in itertools.permutations(self.hosts, 2):
+            host.flows.add_peer(other.peer)
+        self.faults = FaultInjector(FaultFile(seed=seed))
+        self.set_rules(rules)
+        self.now = 1.0
+        self.filter_datagrams = lambda source, destination, datagrams: datagrams
+        self._arrivals = []
+        self._serials = itertools.count()
+
+    def set_rules(self, rules):
+        self.faults.set_rules([FaultRule(**rule) for rule in rules])
+
+    def run_until(self, condition, timeout_s=20.0):
+        end_time = self.now + timeout_s
+        while not condition():
+            assert self._run_event(end_time), f"timeout_s={timeout_s} has passed"
+
+    def run_for(self, duration_s):
+        end_time = self.now + duration_s
+        while self._run_event(end_time):
+            pass
+        self.now = end_time
+
+    def run_until_idle(self):
+        self.run_until(lambda: not any(h.flows.has_undelivered_payloads() for h in self.hosts))
+
+    def _run_event(self, end_time):
+        host = min(self.hosts, key=lambda host: host.timer)
+        arrival_time = self._arrivals[0][0] if self._arrivals else math.inf
+        if (time := min(host.timer, arrival_time)) > end_time:
+            return False
+        self.now = max(self.now, time)
+        if arrival_time <= host.timer:
+            _, _, host, datagrams = heapq.heappop(self._arrivals)
+            host.flows.receive_datagrams(datagrams, host, self.now)
+        runs, host.timer = host.flows.take_datagrams(self.now)
+        for peer, datagrams in runs:
+            destination = self.hosts[peer.index]
+            datagrams = self.filter_datagrams(host, destination, datagrams)
+            sizes = list(map(len, datagrams))
+            for delay, indices in self.faults.plan_deliveries(host.peer, peer, sizes, self.now):
+                arrival = self.now + LATENCY_S + delay, next(self._serials), destination
+                heapq.heappush(self._arrivals, (*arrival, [datagrams[i] for i in indices]))
+        return True
