@@ -33,7 +33,7 @@ class ScriptedClient:
     ABSENT_STEP_COUNT steps, and a sequential job rolls back.
     """
 
-    has_finished = False
+    has_finished = has_pending_dense = False
 
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
         cluster = {"worker_count": worker_count, "shard_count": 1}
@@ -81,7 +81,7 @@ class ScriptedClient:
             is_rejoining=is_rejoining,
         )
 
-    def begin_step(self):
+    def begin_step(self, allows_pending_dense=False):
         if self._start is None or self._start.step == self._step:
             return self._start
         fault = self._faults.pop(self._step, None)

@@ -66,6 +66,7 @@ class _DryRunClient(WorkerClient):
         self.events = self.sink = _DryRunSink()
         self._rows: dict[int, Ids] = {}
         """Those of the open step's gradient, by segment."""
+        self._pushed_views: list[Ids] = []
         self.site_worker_count = math.ceil(config.cluster.worker_count / len(config.cluster.sites))
         self.durations: list[float] = []
         """From push to push, so with data loading, but without the script's pauses."""
@@ -99,7 +100,7 @@ class _DryRunClient(WorkerClient):
     def get_dense(self) -> Values:
         return self._dense
 
-    def begin_step(self) -> StepStart | None:
+    def begin_step(self, allows_pending_dense: bool = False) -> StepStart | None:
         step = len(self.durations)
         step_count = max(self.site_worker_count, SAMPLED_STEP_COUNT)
         has_enough_steps = (
@@ -140,7 +141,8 @@ class _DryRunClient(WorkerClient):
         return True
 
     def push_dense_views(self, views: list[tuple[int, Values]]) -> bool:
-        return False  # So that `push_gradient` counts them.
+        self._pushed_views += [np.arange(row, row + len(values)) for row, values in views]
+        return True
 
     def push_gradient(
         self,
@@ -154,7 +156,8 @@ class _DryRunClient(WorkerClient):
         self.durations.append(self._read_clock() - self._start_time)
         self.push_rows(gradient.tables, hyperparameters, is_flush)
         rows, self._rows = self._rows, {}
-        rows[DENSE_SEGMENT] = np.concatenate([ids for ids, _ in gradient.iterate_dense_parts()])
+        dense_ids = [*self._pushed_views, *(ids for ids, _ in gradient.iterate_dense_parts())]
+        rows[DENSE_SEGMENT], self._pushed_views = np.concatenate(dense_ids), []
         for segment, ids in rows.items():
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
         self.worker_bytes.append(self._count_bytes(rows))

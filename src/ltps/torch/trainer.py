@@ -265,9 +265,10 @@ class Trainer:
         linear layers' weights while they travel.
         """
         self._check_rows_unsent()
-        if self._replica.tables and not self.is_skipping:
+        if self._splitter.is_enabled and not self.is_skipping:
             is_clipped = max_norm is not None or self._steps.norm_limit is not None
-            self._splitter.run_backward(loss, self._push_rows, self._steps.push_weights, is_clipped)
+            push_dense = self._steps.push_weights, self._steps.push_tiles
+            self._splitter.run_backward(loss, self._push_rows, *push_dense, is_clipped)
         else:
             loss.backward()
         if max_norm is not None:
@@ -292,7 +293,7 @@ class Trainer:
         self._gradient_monitor.reset_step()
 
     def _check_rows_unsent(self) -> None:
-        if self._replica.pushed_tables:
+        if self._replica.has_pushed_rows:
             raise RuntimeError(
                 "minimize_loss() raised an exception after it had sent this step's row gradients, "
                 "so the step cannot be repeated; let that exception end the script"
@@ -304,7 +305,7 @@ class Trainer:
             self._validation.reset_validation()
             self._steps.end_repetition(loss)
             return
-        if not self._replica.pushed_tables:  # No code of the script has run since `_push_rows`.
+        if not self._replica.has_pushed_rows:  # No code of the script has run since `_push_rows`.
             self._audit.check_registration()
         self._audit.check_gradients()
         self._finish_clipping()

@@ -10,12 +10,14 @@ import torch
 from ltps.checkpoint.parts import list_changed_buffers
 from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.flow.interfaces import is_bucket_exchange_selected
 from ltps.logs.training_events import StepCountEstimated
-from ltps.tensors.layout import Ids
+from ltps.tensors.layout import Ids, Values
 from ltps.torch.data.batches import Batch, BatchSource, DataEnd, RowPrefetcher
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
 from ltps.torch.model.gradient_norm import NormResults
+from ltps.torch.model.overlap.products import WeightProduct
 from ltps.torch.model.replica import ModelReplica, estimate_norm
 from ltps.torch.model.schedule import Schedule
 from ltps.torch.restore.local_state import LocalState
@@ -54,6 +56,8 @@ class WorkerSteps:
         self._client = client
         self._local_state = local_state
         self._replica = replica
+        self._uses_buckets = is_bucket_exchange_selected()
+        replica.wait_for_rows, replica.check_lookup = self._wait_for_dense_rows, self.check_lookup
         self._schedule = schedule
         self._prefetcher = prefetcher
         self.start: StepStart | None = None
@@ -135,18 +139,35 @@ class WorkerSteps:
                 self.store_renormalized_rows(is_gradient_final=True)
                 tables = self._replica.collect_row_gradients()
                 hyperparameters = self._schedule.get_hyperparameters()
-                if tables and self._client.push_rows(tables, hyperparameters, is_flush):
+                has_stage = bool(tables) or self._uses_buckets
+                if has_stage and self._client.push_rows(tables, hyperparameters, is_flush):
+                    self._replica.has_pushed_rows = True
                     self._replica.pushed_tables.update(tables)
 
     def push_weights(self, weights: list[torch.Tensor]) -> bool:
         """After the rows, send the final gradients of `weights`. Return whether that was done."""
         with self._client.script_clock.exclude_time():
             replica = self._replica
-            is_sent = bool(replica.pushed_tables) and self._client.push_dense_views(
+            is_sent = replica.has_pushed_rows and self._client.push_dense_views(
                 replica.view_dense_gradients(weights)
             )
             replica.pushed_weights.update(weights if is_sent else ())
         return is_sent
+
+    def push_tiles(self, products: list[WeightProduct]) -> None:
+        """After the rows, compute `products` and send the whole dense gradient."""
+
+        def push_views(views: list[tuple[int, Values]]) -> bool:
+            with self._client.script_clock.exclude_time():
+                return self._client.push_dense_views(views)
+
+        if self._replica.has_pushed_rows:
+            self._replica.push_tiles(products, push_views)
+
+    def _wait_for_dense_rows(self, rows: range) -> bool:
+        with self._client.script_clock.exclude_time():
+            self._client.wait_for_dense_rows(rows)
+        return self._client.has_pending_dense
 
     def _end_step(self, source: BatchSource) -> DataEnd:
         if self.data_end is None:
@@ -184,7 +205,9 @@ class WorkerSteps:
             self._prefetcher.load_batches(state.source, state.next_step)
             self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
-        self.begin_step()
+        self.begin_step(
+            allows_pending_dense=self._uses_buckets and self._replica.pending.is_enabled
+        )
 
     def _submit_pending_states(self) -> None:
         """A checkpoint needs this worker's state, so none is saved while the loss is bad."""
@@ -266,11 +289,20 @@ class WorkerSteps:
         self.state.end_skipping()
         self.start, self.is_step_open = None, False
 
-    def begin_step(self) -> StepStart | None:
-        with self._client.script_clock.exclude_time():
+    def begin_step(self, allows_pending_dense: bool = False) -> StepStart | None:
+        client = self._client
+        with client.script_clock.exclude_time():
+            self._replica.pending.end_deferral()
             self._replica.reset_step()
-            self.start, self.has_placeholder_rows = self._client.begin_step(), False
-            self._replica.record_published_values()
+            start = (
+                client.begin_step(allows_pending_dense=True)
+                if allows_pending_dense
+                else client.begin_step()
+            )
+            self.start, self.has_placeholder_rows = start, False
+            self._replica.record_published_values(allows_pending_dense and client.has_pending_dense)
+            if not (start and start.generation == self.state.generation):
+                self._replica.pending.wait_for_all()
         if averaged_norm := self._client.averaged_norm:
             self.norm_results.set_averaged_norm(*averaged_norm)
         return self.start

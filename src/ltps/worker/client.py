@@ -53,6 +53,8 @@ class WorkerClient:
     """Whether `restart_script` has been called."""
     has_finished = False
     """Whether `finish` has returned True."""
+    has_pending_dense = False
+    """Whether some rows of `StepStart.dense` are not yet current; see `wait_for_dense_rows`."""
     averaged_norm: tuple[int, float] | None = None
     """The newest clipped step whose result `begin_step` has received, and its gradient's norm."""
     script_clock = ScriptClock()
@@ -159,12 +161,18 @@ class WorkerClient:
     def get_restored_states(self) -> dict[int, WorkerState]:
         return self._node.control.restored_states
 
-    def begin_step(self) -> StepStart | None:
+    def begin_step(self, allows_pending_dense: bool = False) -> StepStart | None:
         """Wait until parameters are current. Return None if no step is left."""
         self._requested_rows = {}
         self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
         self.averaged_norm = self._node.get_averaged_norm()
         return self._start
+
+    def wait_for_dense_rows(self, rows: range) -> None:
+        """Wait until `rows` of `StepStart.dense` are current, or the step is interrupted.
+
+        After `begin_step(allows_pending_dense=True)`, all rows precede the step's first push.
+        """
 
     def is_step_interrupted(self) -> bool:
         return self._node.is_step_interrupted()

@@ -21,21 +21,25 @@ def add_padding(model: nn.Module, duration_ms: float) -> None:
     if not duration_ms:
         return
     layers = [module for module in model.modules() if isinstance(module, nn.Linear)]
-    for layer, sleep in _divide_sleep(layers, FORWARD_FRACTION * duration_ms):
-        layer.register_forward_pre_hook(sleep)
-    for layer, sleep in _divide_sleep(layers, WEIGHT_GRADIENT_FRACTION * duration_ms):
-        layer.weight.register_hook(sleep)
+    forward_s, weight_s = (
+        _compute_value_time(layers, fraction * duration_ms)
+        for fraction in (FORWARD_FRACTION, WEIGHT_GRADIENT_FRACTION)
+    )
+    for layer in layers:
+        # A pre-hook would sleep while the layer's weight is still on its way.
+        layer.register_forward_hook(_create_hook(forward_s * layer.weight.numel()))
+        # It gets the whole gradient, or each tile of it.
+        layer.weight.register_hook(lambda gradient: time.sleep(weight_s * gradient.numel()))
     # A bias gets its gradient together with the layer's input.
     layers = [layer for layer in layers if layer.bias is not None]
-    for layer, sleep in _divide_sleep(layers, INPUT_GRADIENT_FRACTION * duration_ms):
-        layer.bias.register_hook(sleep)
+    input_s = _compute_value_time(layers, INPUT_GRADIENT_FRACTION * duration_ms)
+    for layer in layers:
+        layer.bias.register_hook(_create_hook(input_s * layer.weight.numel()))
 
 
-def _divide_sleep(
-    layers: list[nn.Linear], duration_ms: float
-) -> list[tuple[nn.Linear, Callable[..., None]]]:
-    value_s = duration_ms / 1000 / sum(layer.weight.numel() for layer in layers)
-    return [(layer, _create_hook(value_s * layer.weight.numel())) for layer in layers]
+def _compute_value_time(layers: list[nn.Linear], duration_ms: float) -> float:
+    """Return the seconds per value of the weights of `layers`."""
+    return duration_ms / 1000 / sum(layer.weight.numel() for layer in layers)
 
 
 def _create_hook(duration_s: float) -> Callable[..., None]:

@@ -37,6 +37,7 @@ class DenseParameters:
             else:
                 parameter.data = view
         self._snapshot = snapshot
+        self._indices = {name: index for index, name in enumerate(parameters)}
         starts = [self._rows[name].start for name in parameters]
         self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
         self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
@@ -54,14 +55,27 @@ class DenseParameters:
         if self._may_trim and self._gradient_count <= _TRIMMED_STEP_COUNT:
             libc.malloc_trim(0)
 
-    def record_published_values(self) -> None:
-        """Call this whenever the worker's node may have written the snapshot."""
+    def record_published_values(self, is_pending: bool = False) -> None:
+        """Call this whenever the worker's node may have written the snapshot.
+
+        If `is_pending`, `record_parameter` must follow for each, before any other method.
+        """
         self._deferred_values: Values | None = None
         self._earlier_checksums: list[np.ndarray] = []
         """Of the versions before idle steps, of which the script may restore a copy."""
+        if is_pending:
+            self._checksums = np.zeros(len(self._parameters), np.uint64)
+            return
         self._checksums = compute_checksums(self._snapshot, self._bounds)
         for name, values in self._copied_values.items():
             self._parameters[name].data.copy_(values)
+
+    def record_parameter(self, name: str) -> None:
+        index = self._indices[name]
+        self._checksums[index] = compute_checksums(self._snapshot, self._bounds[index:][:2])[0]
+        if name in self._copied_values:
+            with torch._C.DisableTorchFunctionSubclass():
+                self._parameters[name].data.copy_(self._copied_values[name])
 
     @contextlib.contextmanager
     def keep_swapped_values(self) -> Iterator[None]:
@@ -139,16 +153,16 @@ class DenseParameters:
         ]
 
     def pack_gradients(
-        self, pushed: Collection[Tensor]
+        self, pushed: Collection[Tensor], is_complete: bool
     ) -> tuple[Ids, Values, list[tuple[int, Values]]]:
         """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`.
 
-        They omit the result of `view_gradients(pushed)`.
+        They omit the result of `view_gradients(pushed)`, or everything if `is_complete`.
         """
         self._gradient_count += 1
         views, packed_gradients = [], {}
         for name, parameter in self._parameters.items():
-            if (gradient := parameter.grad) is None:
+            if is_complete or (gradient := parameter.grad) is None:
                 continue
             gradient, rows = gradient.detach().to_dense(), self._rows[name]
             if parameter in pushed or len(rows) >= MIN_VIEW_ROW_COUNT:

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
@@ -17,6 +17,9 @@ from ltps.torch.model.id_prediction import IdPredictor
 from ltps.torch.model.id_remappers import check_remappers_frozen, find_id_remappers
 from ltps.torch.model.module_names import get_owner
 from ltps.torch.model.nested_ids import support_nested_ids
+from ltps.torch.model.overlap.pending import PendingParameters
+from ltps.torch.model.overlap.products import WeightProduct
+from ltps.torch.model.overlap.tiles import PushViews, TileSender
 from ltps.torch.model.remote_table import RemoteTable
 from ltps.torch.model.table_aliases import get_trained_tables, invalidate_aliases
 
@@ -37,7 +40,11 @@ class ModelReplica:
         """Those whose gradient of this step has left before the others."""
         self.pushed_weights: set[Tensor] = set()
         """Those whose `view_dense_gradients` have followed these tables' gradients."""
+        self.has_pushed_rows = self._has_pushed_tiles = False
         self.on_reset: Callable[[], None] = lambda: None
+        self.wait_for_rows: Callable[[range], bool] = lambda _: False
+        """Blocks until those dense rows are current, and returns whether others are pending."""
+        self.check_lookup: Callable[[bool], None] = lambda _: None
         self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
@@ -65,6 +72,9 @@ class ModelReplica:
                     owner.forward = torch.compiler.disable(support_nested_ids(owner.forward))
             else:
                 self._dense_parameters[name] = parameter
+        self.pending = PendingParameters(
+            self._dense_parameters, self._receive_values, lambda: self.check_lookup(model.training)
+        )
         self.has_readable_tables = any(table.is_readable for table in self.tables.values())
         self.predictor = IdPredictor(self.tables.values())
         self.clear_gradients()
@@ -78,21 +88,39 @@ class ModelReplica:
 
     def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
+        self._dense_rows = layout.dense_rows
+        self._tiles = TileSender(self._dense_parameters, layout)
 
-    def record_published_values(self) -> None:
+    def record_published_values(self, is_pending: bool = False) -> None:
         if self._dense:
-            self._dense.record_published_values()
+            self._dense.record_published_values(is_pending)
+            if is_pending:
+                self.pending.defer_values()
 
-    def keep_swapped_values(self) -> contextlib.AbstractContextManager[None]:
-        return self._dense.keep_swapped_values() if self._dense else contextlib.nullcontext()
+    def _receive_values(self, names: list[str]) -> bool:
+        assert self._dense
+        has_pending_values = True
+        for name in names:
+            has_pending_values = has_pending_values and self.wait_for_rows(self._dense_rows[name])
+            self._dense.record_parameter(name)
+        return has_pending_values
+
+    @contextlib.contextmanager
+    def keep_swapped_values(self) -> Iterator[None]:
+        self.pending.wait_for_all()
+        with self._dense.keep_swapped_values() if self._dense else contextlib.nullcontext():
+            yield
+            self.pending.wait_for_all()
 
     def has_earlier_version(self) -> bool:
         return self._dense is not None and self._dense.has_earlier_version()
 
     def has_other_values(self) -> bool:
+        self.pending.wait_for_all()
         return self._dense is not None and self._dense.has_other_values()
 
     def check_unmodified(self, is_final: bool = False) -> None:
+        self.pending.end_deferral(has_trained=not is_final)
         if self._dense:
             self._dense.check_unmodified(is_final)
         for table in self.tables.values():
@@ -102,6 +130,7 @@ class ModelReplica:
         self.on_reset()
         self.pushed_tables.clear()
         self.pushed_weights.clear()
+        self.has_pushed_rows = self._has_pushed_tiles = False
         torch.clear_autocast_cache()
         self.predictor.release_batch()
         self.clear_gradients()
@@ -123,14 +152,21 @@ class ModelReplica:
         if self._dense is None:
             raise RuntimeError("no step has started")
         check_remappers_frozen(self._id_remappers)
-        if not self.pushed_tables:  # No code of the script has run since the check before that.
+        if not self.has_pushed_rows:  # No code of the script has run since the check before that.
             self.check_unmodified()
-        rows, values, views = self._dense.pack_gradients(self.pushed_weights)
+        rows, values, views = self._dense.pack_gradients(
+            self.pushed_weights, self._has_pushed_tiles
+        )
         tables = self.collect_row_gradients()
         return Gradient(rows, values, tables, views)
 
     def view_dense_gradients(self, weights: list[Tensor]) -> list[tuple[int, Values]]:
         return self._dense.view_gradients(weights) if self._dense else []
+
+    def push_tiles(self, products: list[WeightProduct], push_views: PushViews) -> None:
+        """Send the whole dense gradient, which `collect_gradient` then omits."""
+        self._has_pushed_tiles = True
+        self._tiles.send_gradient(products, push_views)
 
     def collect_row_gradients(self) -> dict[str, tuple[Ids, Values]]:
         return {

@@ -1,1 +1,1 @@
-"""Sends the row gradients before the weight gradients exist (journal/backward-split.md)."""
+"""Overlaps the exchange with the backward and forward passes (journal/backward-split.md)."""

@@ -37,6 +37,13 @@ def compute_max_magnitude(values: Tensor) -> float:
     return float(torch.stack(torch.aminmax(values)).abs().max())
 
 
+def _is_transposed(node: Any) -> bool:
+    """Return whether the nodes from `node` to its only leaf transpose that."""
+    if not node.next_functions:
+        return False
+    return _is_transposed(node.next_functions[0][0]) != (node.name() == "TBackward0")
+
+
 class WeightProduct:
     """Keeps the operands of `input.T @ output_gradient`, which `node` is made to omit."""
 
@@ -54,6 +61,7 @@ class WeightProduct:
             and self._input.layout == torch.strided
             and not self._input.is_complex()
         )
+        self._is_transposed = _is_transposed(self._weight_edge.node)
         self._is_column_major = node._saved_mat2_sym_strides == (1, input_width)
 
     def record_gradient(self, gradients: tuple[Tensor | None]) -> None:
@@ -70,15 +78,34 @@ class WeightProduct:
         # The factor allows for rounding.
         return not 2 * bound <= min(torch.finfo(gradient.dtype).max, float(MAX_GRADIENT_MAGNITUDE))
 
-    def backpropagate(self) -> None:
-        """Compute the product as the node does, and let autograd take it to the weight."""
-        if (gradient := self._output_gradient) is None:
-            return
-        if (gradient._version, self._input._version) != self._versions:
+    def _get_output_gradient(self) -> Tensor:
+        gradient = self._output_gradient
+        if gradient is None or (gradient._version, self._input._version) != self._versions:
             raise RuntimeError(
                 "the backward pass modified a linear layer's input or output gradient in place; "
                 "call loss.backward() and trainer.step() instead of minimize_loss()"
             )
+        return gradient
+
+    @property
+    def has_tiles(self) -> bool:
+        return self._output_gradient is not None and self._output_gradient.layout == torch.strided
+
+    @torch.no_grad()
+    def compute_tile(self, rows: slice) -> Tensor:
+        """Return `rows` of the weight's gradient, without autograd. Its hooks get each tile."""
+        gradient = self._get_output_gradient()
+        left, right = (gradient, self._input) if self._is_transposed else (self._input, gradient)
+        tile = left.t()[rows].mm(right)
+        for hook in (self.weight._backward_hooks or {}).values():  # Only those of ltps.
+            hook(tile)
+        return tile
+
+    def backpropagate(self) -> None:
+        """Compute the product as the node does, and let autograd take it to the weight."""
+        if self._output_gradient is None:
+            return
+        gradient = self._get_output_gradient()
         with torch.no_grad():
             if self._is_column_major and gradient.layout == torch.strided:
                 product = gradient.t().mm(self._input).t()
