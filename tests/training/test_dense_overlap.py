@@ -12,6 +12,7 @@ import torch
 from torch import nn, optim
 from torch.utils.data import DataLoader
 
+from ltps.tensors import dense_tiles
 from ltps.torch import Trainer
 from ltps.torch.model.overlap import pending, tiles
 from ltps.worker.client import ScriptRestart
@@ -35,7 +36,7 @@ INPUTS = torch.randn(STEP_COUNT * 6, 24, generator=torch.Generator().manual_seed
 @pytest.fixture
 def bucket_exchange(monkeypatch):
     monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
-    monkeypatch.setattr(tiles, "TILE_VALUE_COUNT", 400)
+    monkeypatch.setattr(dense_tiles, "TILE_ROW_COUNT", 14)
     monkeypatch.setattr(tiles, "MIN_TILE_ROW_COUNT", 1)
     monkeypatch.setattr(pending, "MIN_MEAN_VALUE_COUNT", 1)
     monkeypatch.setattr(pending, "_has_compiled", False)
@@ -165,7 +166,8 @@ def test_small_gradients_precede_the_tiles_in_row_order():
         ]
         expected = [row for name in ("0.weight", "2.weight", "4.weight") for row in rows[name]]
         assert [row for [item] in tile_rows for row in item] == expected
-        assert len(tile_rows) == 3 + 3 + 1
+        # The exchange's tiles end at every 12th row. "2.weight" can be cut only at every 25th.
+        assert [item.stop for [item] in tile_rows] == [12, 19, 45, 70, 75, 85]
 
 
 def test_each_layer_is_awaited_where_it_is_used():
@@ -296,7 +298,7 @@ def test_padding_sleeps_per_tile_and_after_the_wait(monkeypatch):
     durations = [item for item in client.calls[3] if isinstance(item, float)]
     assert client.calls[3][:4] == ["batch", "0.weight", "0.bias", durations[0]]
     assert sum(durations) == pytest.approx(1)
-    assert len(durations) == 3 + 3 + 7
+    assert len(durations) == 3 + 3 + 6
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,7 @@ class NodeProcess:
         if is_bucket_exchange_selected() and spec.role != "coordinator":
             self.context = dataclasses.replace(self.context, flows=self.loop.open_flows(spec.site))
         self.host_network: HostNetwork | None = None
+        self._arena: PayloadArena | None = None
         if listener := launch.get_relay_listener(spec):
             self._open_host_network(listener, spec, launch.connection.secret)
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
@@ -112,7 +113,7 @@ class NodeProcess:
     def _open_host_network(self, listener: socket.socket, spec: ProcessSpec, secret: bytes) -> None:
         relay, flows = None, self.context.flows
         if flows:
-            arena = PayloadArena()
+            arena = self._arena = PayloadArena()
             open_channel = functools.partial(PayloadChannel, arena, self.loop.wakeup_descriptor)
             self.host_network = HostNetwork(self.loop, open_channel)
             flows = HostFlows(flows, self.host_network, arena)
@@ -160,6 +161,8 @@ class NodeProcess:
         if now >= self._report_time:
             self._report_time = now + self.context.config.cluster.failure_timeout_s / 2
             self._reports.try_send_report(LoopPolled(self._name))
+            if self._arena:
+                self._arena.trim_idle_blocks(now)
         if not self._has_reported_end and self._has_job_ended():
             self._has_reported_end = True
             self._reports.send_report(JobEndReceived(self._name))

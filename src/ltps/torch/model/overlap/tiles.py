@@ -3,16 +3,17 @@
 The next forward pass needs the first layers first, so they get the longest time for their exchange.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
 from torch import Tensor
 
-from ltps.tensors.layout import DENSE_WIDTH, Layout, Values
+from ltps.tensors.dense_tiles import list_dense_tiles
+from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.torch.model.overlap.products import WeightProduct
 
-TILE_VALUE_COUNT = 175_000
 MIN_TILE_ROW_COUNT = 128
 """Of a weight. Each tile reads the layer's whole input, so a smaller one multiplies slowly."""
 
@@ -24,8 +25,15 @@ class TileSender:
         self._first_rows = {
             parameters[name]: rows.start for name, rows in layout.dense_rows.items()
         }
-        specs = [item for item in layout.model.parameters if item.name in parameters]
-        self._trained = {parameters[item.name] for item in specs if item.group_index is not None}
+        bounds = np.array([rows.stop for rows in list_dense_tiles(layout)])
+        self._tiles = {
+            parameters[item.name]: _divide_rows(
+                *item.shape, bounds - layout.dense_rows[item.name].start
+            )
+            for item in layout.model.parameters
+            if not item.is_table and item.group_index is not None and len(item.shape) == 2
+        }
+        """Of each trained matrix."""
 
     def send_gradient(self, products: list[WeightProduct], push_views: PushViews) -> None:
         """Compute and release `products`, and push them after all other dense gradients.
@@ -46,8 +54,8 @@ class TileSender:
             product = products.pop()
             weight = product.weight
             # Autograd accumulates, and shows an untrained weight's gradient to `ParameterAudit`.
-            if weight in self._trained and weight.grad is None and product.has_tiles:
-                for rows in _divide_rows(*weight.shape):
+            if weight in self._tiles and weight.grad is None and product.has_tiles:
+                for rows in self._tiles[weight]:
                     first_row = first_rows[weight] + rows.start * weight.shape[1] // DENSE_WIDTH
                     push_parts([(first_row, product.compute_tile(rows))])
             else:
@@ -56,12 +64,17 @@ class TileSender:
                     push_parts([(first_rows[weight], weight.grad)])
 
 
-def _divide_rows(row_count: int, width: int) -> list[slice]:
-    """Return a weight's tiles. Each begins at a row of the dense segment."""
-    tile_count = min(round(row_count * width / TILE_VALUE_COUNT), row_count // MIN_TILE_ROW_COUNT)
-    alignment = DENSE_WIDTH // math.gcd(width, DENSE_WIDTH)
-    step = alignment * math.ceil(row_count / max(tile_count, 1) / alignment)
-    return [slice(start, start + step) for start in range(0, row_count, step)]
+def _divide_rows(row_count: int, width: int, bounds: Ids) -> list[slice]:
+    """Cut a weight soon after each of the exchange's `bounds`, which are relative dense rows.
+
+    Each tile begins at a dense row.
+    """
+    alignment, cuts = DENSE_WIDTH // math.gcd(width, DENSE_WIDTH), [0]
+    for bound in bounds[(bounds > 0) & (bounds * DENSE_WIDTH < row_count * width)].tolist():
+        cut = alignment * -(-bound * DENSE_WIDTH // (width * alignment))
+        if cut < row_count and (len(cuts) == 1 or cut - cuts[-1] >= MIN_TILE_ROW_COUNT):
+            cuts.append(cut)
+    return list(itertools.starmap(slice, itertools.pairwise([*cuts, row_count])))
 
 
 def _pad_to_rows(gradient: Tensor) -> Values:
