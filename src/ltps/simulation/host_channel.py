@@ -3,12 +3,25 @@
 from collections import deque
 from collections.abc import Callable, Iterator
 
+import numpy as np
+
+from ltps.flow.interfaces import Payload
 from ltps.link.interfaces import ChunkBatch
-from ltps.link.transport.shared_memory import SentCallback
+from ltps.link.transport.shared_memory import LocalPayload, ReceivedRecord, SentCallback
 from ltps.simulation.process import SimulatedProcess
 
 MAX_RECORD_COUNT = 16
 """Small, so that a paused reader blocks its writer."""
+
+
+class SimulatedArena:
+    """All memory is shared. It starts as NaN, which makes a missing write repeatable."""
+
+    def allocate_payload(self, size: int) -> Payload:
+        return np.full(size, 0xFF, np.uint8)
+
+    def find_offset(self, payload: Payload) -> int:
+        return 0
 
 
 class SimulatedChannel:
@@ -18,7 +31,7 @@ class SimulatedChannel:
         self.peer_id = remote.peer_id
         self._remote = remote
         self._incoming, self._outgoing = incoming, outgoing
-        self._queue: deque[tuple[bytes | ChunkBatch, SentCallback]] = deque()
+        self._queue: deque[tuple[ReceivedRecord, SentCallback]] = deque()
         self._needs_announcement = False
 
     @property
@@ -34,6 +47,12 @@ class SimulatedChannel:
     def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None:
         self._queue.append((chunks, on_sent))
 
+    def queue_payload(self, tag: int, payload: Payload) -> None:
+        """As in shared memory, the reader would see a later write by the sender."""
+        view = payload.view()
+        view.flags.writeable = False
+        self._queue.append((LocalPayload(tag, view), None))
+
     def write_records(self) -> list[Callable[[], None]]:
         callbacks = []
         while self._queue and len(self._outgoing) < MAX_RECORD_COUNT:
@@ -46,7 +65,7 @@ class SimulatedChannel:
                 callbacks.append(on_sent)
         return callbacks
 
-    def read_records(self) -> Iterator[bytes | ChunkBatch]:
+    def read_records(self) -> Iterator[ReceivedRecord]:
         self._needs_announcement |= len(self._incoming) == MAX_RECORD_COUNT
         while self._incoming:
             yield self._incoming.popleft()

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import msgspec
 
@@ -18,6 +18,8 @@ from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import Outcome
 from ltps.exchange.relay import RelayNode
+from ltps.flow.interfaces import ChunkCounts, Flows, Payload, PayloadHandler
+from ltps.link.burst import BASE_MTU
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import ChunkBatch, Message, Peer, PeerId
 from ltps.link.transport.host_network import Channel, HostNetwork
@@ -30,6 +32,9 @@ from ltps.simulation.disk import ProcessKilled
 from ltps.simulation.network import SimulatedNetwork, Socket
 from ltps.simulation.scheduler import HostClock, Scheduler
 from ltps.worker.node import WorkerNode
+
+if TYPE_CHECKING:
+    from ltps.flow.simulated import SimulatedFlows
 
 T = TypeVar("T")
 
@@ -79,6 +84,7 @@ class SimulatedProcess:
         )
         self.host_network = HostNetwork(self)
         self.host_network.node = self
+        self._flows: SimulatedFlows | None = None
         self._environment = environment
         self._scheduler = environment.scheduler
         self._clock = clock
@@ -105,6 +111,15 @@ class SimulatedProcess:
     @property
     def is_paused(self) -> bool:
         return self._scheduler.now < self._resume_time
+
+    def open_flows(self) -> Flows:
+        """Carry payloads too, which `node` must handle."""
+        from ltps.flow.simulated import SimulatedFlows  # Other runs need not load its kernels.
+
+        config, socket = self._environment.config, self._socket
+        capacity = socket.capacity * BASE_MTU
+        self._flows = SimulatedFlows(config, b"secret", self.peer_id, socket.owner.site, capacity)
+        return self._flows
 
     def add_channel(self, channel: Channel, remote: "SimulatedProcess") -> None:
         """Use `channel` until `remote` exits."""
@@ -185,6 +200,8 @@ class SimulatedProcess:
     def _close(self) -> None:
         self.is_alive = False
         del self._environment.network.sockets[self._socket.owner.address]
+        if self._flows:
+            self._flows.close()
         for callback in self._exit_callbacks:
             callback()
 
@@ -195,6 +212,12 @@ class SimulatedProcess:
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
         if not self.outcome:
             self.node.handle_chunks(source, chunks, now)
+
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        if not self.outcome:
+            cast(PayloadHandler, self.node).handle_payload(source, tag, payload, counts, now)
 
     def poll(self, now: float) -> float:
         timer = self.node.poll(now)
@@ -221,26 +244,40 @@ class SimulatedProcess:
         bursts = self._socket.take_bursts()
         for burst in bursts:
             self.endpoint.receive_burst(burst, self, now)
+        datagrams, self._socket.flow_datagrams = self._socket.flow_datagrams, []
+        if self._flows and datagrams:
+            self._flows.receive_datagrams(datagrams, self, now)
         for _ in range(0 if self.outcome else len(self._callbacks)):
             self._callbacks.popleft()(now)
         timer = math.inf if self.outcome else self.host_network.poll(now)
         timer = min(timer, self._exit_time, self.endpoint.poll(now))
         for burst in self.endpoint.take_bursts():
             self._environment.network.send_burst(self._socket, burst)
-        if self.outcome and (
-            now >= self._exit_time or not self.endpoint.has_undelivered_messages()
-        ):
+        if self._flows:
+            runs, flow_timer = self._flows.take_datagrams(now)
+            timer = min(timer, flow_timer)
+            for peer, run in runs:
+                self._environment.network.send_flow_datagrams(self._socket, peer.address, run)
+        if self.outcome and (now >= self._exit_time or not self._has_undelivered_data()):
             self._emit_counters()
             self.emit(LogClosed())
             self._close()
             return
         if self._scheduler.now >= self._counter_time:
             self._emit_counters()
-        self._busy_iteration_count = 0 if bursts or timer > now else self._busy_iteration_count + 1
+        is_busy = timer <= now and not (bursts or datagrams)
+        self._busy_iteration_count = self._busy_iteration_count + 1 if is_busy else 0
         if self._busy_iteration_count > MAX_BUSY_ITERATION_COUNT:
             raise BusyLoopError(f"{self.name} ran {MAX_BUSY_ITERATION_COUNT} times without waiting")
         self._request_iteration(max(0.0, timer - now) / self._clock.rate)
 
+    def _has_undelivered_data(self) -> bool:
+        has_payloads = self._flows is not None and self._flows.has_undelivered_payloads()
+        return has_payloads or self.endpoint.has_undelivered_messages()
+
     def _emit_counters(self) -> None:
         self._counter_time = self._scheduler.now + COUNTER_INTERVAL_S
-        self.emit(self.endpoint.collect_counters())
+        counters = self.endpoint.collect_counters()
+        if self._flows:
+            self._flows.add_counters(counters)
+        self.emit(counters)
