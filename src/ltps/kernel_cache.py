@@ -13,17 +13,17 @@ import dis
 import enum
 import functools
 import hashlib
-import importlib.util
 import os
 import re
 import shutil
 import sys
 import tempfile
 from collections.abc import Iterator
-from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Self
+
+from ltps.import_hooks import call_after_import
 
 _PACKAGE_DIRECTORY = Path(__file__).parent
 _CACHING_MODULE = "numba.core.caching"
@@ -215,26 +215,6 @@ def _register_locator() -> None:
     caching.Cache.load_overload = load_or_compile
 
 
-class _NumbaImportHook:
-    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
-        if name != _CACHING_MODULE:
-            return None
-        # Another thread may be iterating over the list.
-        sys.meta_path = [finder for finder in sys.meta_path if finder is not self]
-        spec: Any = importlib.util.find_spec(name)
-        execute_module = spec.loader.exec_module
-
-        def execute_and_register(module: ModuleType) -> None:
-            execute_module(module)
-            _register_locator()
-
-        spec.loader.exec_module = execute_and_register
-        return spec
-
-
 def install_kernel_locator() -> None:
     """Register the locator once Numba is imported, which must follow the set-up of threads."""
-    if _CACHING_MODULE in sys.modules:
-        _register_locator()
-    else:
-        sys.meta_path.insert(0, _NumbaImportHook())  # type: ignore[arg-type]
+    call_after_import(_CACHING_MODULE, _register_locator)

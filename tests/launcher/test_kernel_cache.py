@@ -38,7 +38,13 @@ def package(tmp_path: Path) -> Path:
     """A package named ltps with one kernel, which has been compiled."""
     directory = tmp_path / "ltps"
     directory.mkdir()
-    for name in "__init__.py", "kernel_cache.py", "kernel_workers.py", "cgroups.py":
+    for name in (
+        "__init__.py",
+        "kernel_cache.py",
+        "kernel_workers.py",
+        "cgroups.py",
+        "import_hooks.py",
+    ):
         shutil.copy(Path(ltps.__file__).with_name(name), directory)
     for name, source in SOURCES.items():
         (directory / name).write_text(source)

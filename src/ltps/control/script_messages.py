@@ -1,5 +1,6 @@
-"""The messages by which scripts end the job early, report activity and average metrics."""
+"""The messages by which scripts end the job early, report activity and pool metrics."""
 
+from ltps.control.tensor_sums import EncodedArrays
 from ltps.link.interfaces import Message
 
 LoopProgress = tuple[int, float]
@@ -81,6 +82,15 @@ class MetricsOffered(Message, frozen=True):
     """Whether the sender has made this offer before an idle step."""
     position: LoopProgress | None = None
     """`progress`, or else that as of the sender's latest batch."""
+    arrays: EncodedArrays | None = None
+    """Those of `sum_tensors`, whose offer has no `values`."""
+
+    @property
+    def is_barrier(self) -> bool:
+        return not self.values and self.arrays is None
+
+    def get_names(self) -> set[str]:
+        return {*self.values, *(self.arrays or ())}
 
 
 class AveragingStarted(Message, frozen=True):
@@ -111,6 +121,8 @@ class MetricsAveraged(Message, frozen=True):
     """The workers that have reported `checkpoint.best_metric` so far."""
     first_valid_step: int = 0
     """The means before it have turned out to lack one of them."""
+    sums: EncodedArrays | str | None = None
+    """Of the offers' `arrays`, or why they have none."""
 
 
 ScriptRequest = (

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from ltps.checkpoint.score import Score
 from ltps.control import script_messages as messages
+from ltps.control.tensor_sums import EncodedArrays, SumError, check_size, get_byte_count, sum_arrays
 from ltps.coordinator.best_checkpoint import BestCheckpointSelector
 from ltps.coordinator.buffer_requests import BufferRequests
 from ltps.coordinator.cluster import Cluster
@@ -44,6 +45,7 @@ class ScriptRequests:
         """By metric: the workers that have contributed to any mean of it."""
         if name := cluster.config.checkpoint.best_metric:
             self._validator_indexes[name] = best.validators.indexes
+        self._reported_omissions: set[str] = set()
         self._inherited_results: list[messages.MetricsAveraged] = []
         """Those of earlier leaders, which may have reached only some of the workers."""
 
@@ -156,13 +158,16 @@ class ScriptRequests:
             or (barrier is None and _is_later_call(offer, offers.values()))
         }
         is_released = any(map(_may_join_call, offers.values())) and any(
-            offers[index].values for index in waiting
+            not offers[index].is_barrier for index in waiting
         )
+        waiting |= _select_later_kind({i: offers[i] for i in offers.keys() - waiting})
         offers = {index: offer for index, offer in offers.items() if index not in waiting}
         offer_ids = frozenset(offer.offer_id for offer in offers.values())
         behind = {key for key, item in declines.items() if _is_behind(item, offers.values())}
         if not is_released and any(declines[member].has_pushed for member in behind):
             return self._create_result(offer_ids, None)
+        if arrays := {i: offer.arrays for i, offer in offers.items() if offer.arrays is not None}:
+            return self._create_result(offer_ids, {}, self._sum_offers(step, arrays))
         if values := _average_offers([offers[index] for index in sorted(offers)]):
             self._cluster.events.emit(MetricsLogged(step, "evaluation", dict(values)))
             behind |= {
@@ -176,11 +181,34 @@ class ScriptRequests:
         return self._create_result(offer_ids, values)
 
     def _create_result(
-        self, offer_ids: frozenset[int], values: dict[str, float] | None
+        self,
+        offer_ids: frozenset[int],
+        values: dict[str, float] | None,
+        sums: EncodedArrays | str | None = None,
     ) -> messages.MetricsAveraged:
         validators = self._best.validators
         indexes = frozenset(validators.indexes)
-        return messages.MetricsAveraged(offer_ids, values, indexes, validators.first_valid_step)
+        return messages.MetricsAveraged(
+            offer_ids, values, indexes, validators.first_valid_step, sums
+        )
+
+    def _sum_offers(self, step: int, arrays: dict[int, EncodedArrays]) -> EncodedArrays | str:
+        worker_count = self._cluster.config.cluster.worker_count
+        missing = format_names(f"worker:{i}" for i in range(worker_count) if i not in arrays)
+        if missing and missing not in self._reported_omissions:
+            self._reported_omissions.add(missing)
+            message = (
+                f"sum_tensors, or a torchmetrics compute(), at step {step} has no values of "
+                f"{missing}, which was lost or did not call it. For a metric of one worker's "
+                "samples, pass sync_on_compute=False"
+            )
+            self._cluster.events.emit(ModelNotice(message, is_warning=True))
+        try:
+            sums = sum_arrays(arrays)
+            check_size(get_byte_count(sums), worker_count)
+        except SumError as error:
+            return str(error)
+        return sums
 
     def _check_versions(self, step: int, offers: dict[int, messages.MetricsOffered]) -> bool:
         """Warn unless every worker had version `step` when it computed `checkpoint.best_metric`."""
@@ -247,7 +275,7 @@ class ScriptRequests:
 
 
 def _get_barrier(offer: messages.MetricsOffered) -> messages.LoopProgress | None:
-    return None if offer.values else offer.progress
+    return offer.progress if offer.is_barrier else None
 
 
 def _may_join_call(offer: messages.MetricsOffered) -> bool:
@@ -261,9 +289,11 @@ def _create_announcement(offers: Collection[messages.MetricsOffered]) -> message
 
     def get_order(offer: messages.MetricsOffered) -> tuple[object, ...]:
         position: tuple[float, float] = offer.position or (-1, 0)
-        if offer.values and position[1] == math.inf:  # Workers may differ in their loop counts.
+        if (
+            not offer.is_barrier and position[1] == math.inf
+        ):  # Workers may differ in their loop counts.
             position = math.inf, math.inf
-        return offer.step, not _may_join_call(offer), position, bool(offer.values)
+        return offer.step, not _may_join_call(offer), position, not offer.is_barrier
 
     first = min(offers, key=get_order)
     return messages.AveragingStarted(first.generation, first.step, _get_barrier(first))
@@ -277,9 +307,19 @@ def _is_later_call(
         offer.progress
         and other.progress
         and other.progress < offer.progress
-        and (offer.is_repeated or offer.values.keys().isdisjoint(other.values))
+        and (offer.is_repeated or offer.get_names().isdisjoint(other.get_names()))
         for other in others
     )
+
+
+def _select_later_kind(offers: dict[int, messages.MetricsOffered]) -> set[int]:
+    """Return the workers that wait if some call `sum_tensors` and others `average_metrics`.
+
+    The fewer workers are in a call that the others have omitted, and will join those afterwards.
+    """
+    summing = {index for index, offer in offers.items() if offer.arrays is not None}
+    others = offers.keys() - summing
+    return max(others, summing, key=len) if summing and others else set()
 
 
 def _is_behind(

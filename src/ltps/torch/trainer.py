@@ -36,6 +36,8 @@ from ltps.torch.restore.loop_draws import record_validation
 from ltps.torch.training_loop import TrainingLoop
 from ltps.torch.validation.metric_averaging import MetricAverager
 from ltps.torch.validation.monitor import ValidationMonitor
+from ltps.torch.validation.pooled_metrics import MetricPool
+from ltps.torch.validation.tensor_encoding import decode_tensors, encode_tensor
 from ltps.torch.validation.validated_buffers import ValidatedBuffers
 from ltps.torch.validation.validated_weights import ValidatedWeights
 from ltps.torch.worker_steps import WorkerSteps, fail_job
@@ -152,6 +154,8 @@ class Trainer:
         self._steps = WorkerSteps(self._client, *parts)
         self._loop = TrainingLoop(self._client, self._steps, *parts)
         self._averager = MetricAverager(self._client, self._steps, self._replica, local_state)
+        if self.worker_count > 1:
+            MetricPool(self.sum_tensors, identity.index, lambda: self._steps.is_entered).install()
         self._model = model
         self._checked_locations: set[object] = set()
         best_metric = self.config.checkpoint.best_metric
@@ -390,15 +394,29 @@ class Trainer:
         self._validation.begin_pause()
         self._averager.begin_averaging()
         self._validation.check_metrics(scalars)
-        try:
-            averages = self._averager.average_metrics(scalars, weight)
-        except JobEndedError:
-            if self.is_finished:
-                raise RuntimeError("the job has finished and its coordinator is lost") from None
-            raise
+        averages = self._averager.average_metrics(scalars, weight)
         self._steps.restart_if_rolled_back()
         self._validation.check_means(averages)
         return averages
+
+    @torch.compiler.disable
+    def sum_tensors(self, tensors: Mapping[str, Any]) -> dict[str, Tensor]:
+        """Return the sums over the workers, by name. It waits as `average_metrics` does.
+
+        The values may also be numbers or NumPy arrays. Integers and booleans give exact int64 sums.
+        """
+        if not self._steps.is_entered:
+            raise RuntimeError("call trainer.sum_tensors() inside the `with` block")
+        record_validation()
+        arrays = {str(name): encode_tensor(value, name) for name, value in tensors.items()}
+        if self.is_skipping:
+            return decode_tensors(self._averager.replay_sums(arrays))
+        self._validation.discard_truncated_validation({})
+        self._validation.begin_pause()
+        self._averager.begin_averaging()
+        sums = self._averager.sum_arrays(arrays)
+        self._steps.restart_if_rolled_back()
+        return decode_tensors(sums)
 
     def stop_job(self, reason: str = "early stopping") -> None:
         """End every worker's loops after the current step. The job is saved and exits with 0."""

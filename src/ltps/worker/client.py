@@ -13,6 +13,7 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.control.script_messages import FinishRequested, LoopProgress
+from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient
@@ -338,22 +339,25 @@ class WorkerClient:
         values: dict[str, float],
         weight: float,
         progress: LoopProgress | None,
-        results: list[dict[str, float]],
-    ) -> dict[str, float] | None:
-        """Return None if another worker needs the current step to reach `progress`.
+        record_result: Callable[[Any], None],
+        arrays: EncodedArrays | None = None,
+    ) -> Any:
+        """Return the means, or the sums of `arrays`; see `WorkerNode.average_metrics`.
 
-        `results` gets the means before the node can answer a later announcement of a checkpoint.
+        Return None if another worker needs the current step to reach `progress`. `record_result`
+        gets any other result before the node can answer a later announcement of a checkpoint.
         """
         if self._control is None:
-            return values
+            return values if arrays is None else arrays
 
-        def finish_call(set_result: Callable[[Any], None], means: dict[str, float] | None) -> None:
-            results.extend([] if means is None else [dict(means)])
-            set_result(means)
+        def finish_call(set_result: Callable[[Any], None], result: Any) -> None:
+            if result is not None:
+                record_result(result)
+            set_result(result)
 
         return self._run_operation(
             lambda set_result, _: self._node.average_metrics(
-                values, weight, functools.partial(finish_call, set_result), progress
+                values, weight, functools.partial(finish_call, set_result), progress, arrays
             )
         )
 

@@ -6,12 +6,14 @@ The caller has at most one outstanding `begin_step`, `pull_rows` or `finish`.
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
+from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import DataContext
 from ltps.exchange.pull.step_rows import Lookup
@@ -356,22 +358,26 @@ class WorkerNode:
         self,
         values: dict[str, float],
         weight: float,
-        on_ready: Callable[[dict[str, float] | None], None],
+        on_ready: Callable[[Any], None],
         progress: LoopProgress | None = None,
+        arrays: EncodedArrays | None = None,
     ) -> None:
-        """Call `on_ready` with the weighted means, or with `values` if the generation has ended."""
+        """Call `on_ready` with the weighted means, or with `values` if the generation has ended.
+
+        With `arrays`, it gets `ScriptSession.summed_arrays` instead.
+        """
         control = self.control
         if (plane := self._get_caller_data_plane()) is None:
-            on_ready(values)
+            on_ready(values if arrays is None else arrays)
             return
         control.enter_generation()
         step = control.saved_step if control.job_outcome else plane.step
-        control.offer_metrics(plane.context.generation, step or 0, values, weight, progress)
+        control.offer_metrics(plane.context.generation, step or 0, values, weight, progress, arrays)
 
         def try_complete(now: float) -> float | None:
             if control.is_averaging:
                 return math.inf
-            on_ready(control.averaged_metrics)
+            on_ready(control.averaged_metrics if arrays is None else control.summed_arrays)
             return None
 
         self._operation = try_complete

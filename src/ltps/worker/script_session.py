@@ -7,6 +7,7 @@ from collections.abc import Callable
 from ltps.control import script_messages as messages
 from ltps.control.clock import get_hang_timeout
 from ltps.control.session import SessionNode
+from ltps.control.tensor_sums import EncodedArrays
 from ltps.link.interfaces import Message, NodeContext
 from ltps.worker.state_offers import StateOffers
 
@@ -56,6 +57,13 @@ class ScriptSession(SessionNode):
             if self._result is None or self._result.values is None
             else dict(self._result.values)
         )
+
+    @property
+    def summed_arrays(self) -> EncodedArrays | str | None:
+        """Like `averaged_metrics`. A string is an error."""
+        if self._offer and self._offer.generation < self._generation:
+            return self._offer.arrays
+        return self._result.sums if self._result else None
 
     @property
     def is_averaging(self) -> bool:
@@ -112,14 +120,24 @@ class ScriptSession(SessionNode):
         values: dict[str, float],
         weight: float,
         progress: messages.LoopProgress | None,
+        arrays: EncodedArrays | None = None,
     ) -> None:
         """Start an averaging, which lasts while `is_averaging`."""
         is_repeated = self._result is not None and self._result.values is None
-        is_repeated |= self.lacks_exported_buffers or self.has_outdated_metrics
-        self.has_outdated_metrics = False
+        if arrays is None:
+            is_repeated |= self.lacks_exported_buffers or self.has_outdated_metrics
+            self.has_outdated_metrics = False
         self._result, position = None, progress or self.loop_progress
         self._offer = messages.MetricsOffered(
-            next(self._offer_ids), generation, step, values, weight, progress, is_repeated, position
+            next(self._offer_ids),
+            generation,
+            step,
+            values,
+            weight,
+            progress,
+            is_repeated,
+            position,
+            arrays,
         )
         self._send_persistent(self._offer)
 

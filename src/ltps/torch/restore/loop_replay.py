@@ -14,7 +14,8 @@ from typing import Any
 
 from ltps.torch.restore.local_state import LocalState
 
-Means = dict[str, float]
+Means = dict[str, Any]
+"""A result of `average_metrics`, or the encoded one of `sum_tensors`."""
 LoopLog = tuple[tuple[int, dict[Any, bytes], tuple[Means, ...]], ...]
 """For each completed loop: its last `step_index`, the entries that differ from the previous loop's,
 and the means that followed it."""

@@ -1,16 +1,25 @@
-"""Lets the workers validate one model, and averages their metrics."""
+"""Lets the workers validate one model, and averages or sums their metrics."""
 
 import math
+from collections.abc import Callable
+from typing import Any
 
+import msgspec
 import torch
 
 from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
+from ltps.control.tensor_sums import EncodedArrays, SumError, check_size, get_byte_count
 from ltps.torch.model.replica import ModelReplica
 from ltps.torch.restore.local_state import LocalState
 from ltps.torch.restore.loop_replay import Means
 from ltps.torch.worker_steps import WorkerSteps
-from ltps.worker.client import WorkerClient
+from ltps.worker.client import JobEndedError, WorkerClient
+
+_SUMS_KEY = "\0sums"
+"""The only key of a result of `sum_tensors` among the means. Part of the checkpoint format."""
+_MAX_LOGGED_SUM_BYTES = 1024
+"""The log of completed loops is copied at every step."""
 
 
 class MetricAverager:
@@ -29,6 +38,8 @@ class MetricAverager:
         self._has_buffers = next(local_state.model.buffers(), None) is not None
         self._passed_barrier: tuple[int, int, LoopProgress | None] | None = None
         """The generation, `trained_version` and position of the latest `_await_epoch_end`."""
+        self._outdated_version: tuple[int, int] | None = None
+        """The generation and `trained_version` of sums whose call has waited for later steps."""
 
     def begin_averaging(self) -> None:
         """A mean needs the call of every worker, so none may miss this part of the script."""
@@ -44,39 +55,110 @@ class MetricAverager:
 
     def average_metrics(self, values: dict[str, float], weight: float) -> dict[str, float]:
         """Take part in the steps that other workers need to reach this call, without a batch."""
-        steps = self._steps
-        state, progress = self._state, steps.get_loop_progress()
-        if steps.is_finished:  # The restored script has skipped the calls that they belong to.
-            state.restored_means = []
-        if state.restored_means:
-            state.replay.record_means(restored := state.restored_means.pop(0))
-            return dict(restored)
-        if steps.is_last_loop and progress and progress[1] < LAST_ITERATION:
-            progress = None  # Such a script usually validates by step.
-        if steps.is_step_open and not steps.loop_end_state:
-            progress = None  # The script has a batch for this step.
-        if self._replica.has_earlier_version():
-            self._client.mark_metrics_outdated()
-        means = self._await_means(values, weight, progress, state.later_means)
+        state, outdated_version, self._outdated_version = self._state, self._outdated_version, None
+        if (means := self._take_restored_result(is_sum=False)) is None:
+            has_outdated_sums = outdated_version == (state.generation, state.trained_version)
+            if has_outdated_sums or self._replica.has_earlier_version():
+                self._client.mark_metrics_outdated()
+            means = self._await_means(values, weight, self._get_progress(), state.later_means)
         state.replay.record_means(means)
-        return means
+        return dict(means)
+
+    def sum_arrays(self, arrays: EncodedArrays) -> EncodedArrays:
+        """Like `average_metrics`. Raises SumError."""
+        result = self._take_restored_result(is_sum=True) or self._await_sums(arrays)
+        is_logged = len(result[_SUMS_KEY]) <= _MAX_LOGGED_SUM_BYTES
+        self._state.replay.record_means(result if is_logged else {_SUMS_KEY: None})
+        if isinstance(sums := _decode_sums(result), str):
+            raise SumError(sums)
+        return sums
+
+    def replay_sums(self, arrays: EncodedArrays) -> EncodedArrays:
+        """Return the earlier run's sums after a skipped loop, or `arrays` if none are logged."""
+        result = self._state.replay.take_means({_SUMS_KEY: None})
+        sums = _decode_sums(result) if result[_SUMS_KEY] else arrays
+        return sums if isinstance(sums, dict) and sums.keys() >= arrays.keys() else arrays
+
+    def _take_restored_result(self, is_sum: bool) -> Means | None:
+        """An edited script may no longer call `sum_tensors`, or call it for the first time."""
+        results = self._state.restored_means
+        if self._steps.is_finished:  # The restored script has skipped their calls.
+            results.clear()
+        while results and _SUMS_KEY in results[0] and not is_sum:
+            del results[0]
+        return results.pop(0) if results and (_SUMS_KEY in results[0]) == is_sum else None
+
+    def _get_progress(self) -> LoopProgress | None:
+        steps = self._steps
+        progress = steps.get_loop_progress()
+        if steps.is_last_loop and progress and progress[1] < LAST_ITERATION:
+            return None  # Such a script usually validates by step.
+        if steps.is_step_open and not steps.loop_end_state:
+            return None  # The script has a batch for this step.
+        return progress
 
     def _await_means(
         self, values: Means, weight: float, progress: LoopProgress | None, results: list[Means]
     ) -> Means:
-        steps = self._steps
-        steps.store_renormalized_rows()  # The best checkpoint may be of this version.
-        while (means := self._client.average_metrics(values, weight, progress, results)) is None:
-            if steps.is_step_open and self._replica.has_gradients():  # An accumulated remainder.
-                steps.norm_limit = steps.norm_limit or steps.last_norm_limit
-                with self._replica.keep_swapped_values():
-                    steps.push_step(None)
-            else:
-                steps.push_idle_step()
-            if steps.is_interrupted():
-                self._client.restart_script()
-            progress = progress if steps.start else None
+        def record_means(means: Means) -> None:
+            results.append(dict(means))
+
+        while (means := self._make_offer(values, weight, progress, record_means)) is None:
+            progress = self._push_step_without_batch(progress)
         return means
+
+    def _await_sums(self, arrays: EncodedArrays) -> Means:
+        state, worker_count = self._state, self._client.config.cluster.worker_count
+        check_size(get_byte_count(arrays), worker_count)
+        results = [] if self._steps.is_finished else state.later_means
+        saved = (_decode_sums(result) for result in results if _SUMS_KEY in result)
+        saved_byte_count = sum(get_byte_count(sums) for sums in saved if isinstance(sums, dict))
+
+        def record_sums(sums: EncodedArrays | str) -> None:
+            try:
+                if isinstance(sums, dict):
+                    check_size(saved_byte_count + get_byte_count(sums), worker_count)
+            except SumError as error:
+                sums = str(error)
+            results.append({_SUMS_KEY: msgspec.msgpack.encode(sums)})
+
+        progress = self._get_progress()
+        while self._make_offer({}, 0, progress, record_sums, arrays) is None:
+            self._outdated_version = state.generation, state.trained_version
+            # A barrier waits for the other steps, since each would otherwise repeat `arrays`.
+            if progress := self._push_step_without_batch(progress):
+                self._await_means({}, 0, progress, [])
+                progress = progress if self._steps.start else None
+        return results[-1]
+
+    def _make_offer(
+        self,
+        values: Means,
+        weight: float,
+        progress: LoopProgress | None,
+        record_result: Callable[[Any], None],
+        arrays: EncodedArrays | None = None,
+    ) -> Any:
+        self._steps.store_renormalized_rows()  # The best checkpoint may be of this version.
+        try:
+            return self._client.average_metrics(values, weight, progress, record_result, arrays)
+        except JobEndedError:
+            if self._steps.is_finished:
+                raise RuntimeError("the job has finished and its coordinator is lost") from None
+            raise
+
+    def _push_step_without_batch(self, progress: LoopProgress | None) -> LoopProgress | None:
+        """Return the `progress` of the next offer."""
+        steps = self._steps
+        if steps.is_step_open and self._replica.has_gradients():  # An accumulated remainder.
+            steps.norm_limit = steps.norm_limit or steps.last_norm_limit
+            with self._replica.keep_swapped_values():
+                steps.push_step(None)
+        else:
+            steps.push_idle_step()
+        if steps.is_interrupted():
+            self._client.restart_script()
+        return progress if steps.start else None
 
     def prepare_validation(self) -> None:
         """Let this worker read the model that a `checkpoint.best_metric` would be recorded for.
@@ -84,6 +166,7 @@ class MetricAverager:
         That is the epoch's last version, with the buffers of the export. A mean whose worker has
         validated without this call, and then has to wait for a step, selects no checkpoint.
         """
+        self._outdated_version = None  # Those sums were of another validation, or of training.
         if self._client.config.checkpoint.best_metric and self._is_between_steps():
             self._await_epoch_end(LAST_ITERATION)
             has_trained = self._state.next_step or self._steps.is_finished
@@ -128,3 +211,7 @@ class MetricAverager:
         count = own_count if has_trained else self._client.config.cluster.worker_count
         replies = map(self._client.fetch_buffers, range(count))
         return next(filter(None, replies), None)
+
+
+def _decode_sums(result: Means) -> EncodedArrays | str:
+    return msgspec.msgpack.decode(result[_SUMS_KEY], type=EncodedArrays | str)
