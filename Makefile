@@ -33,6 +33,6 @@ $(VENV)/runtime.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
 	touch $@
 
 $(VENV)/development.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
-	$(PIP_INSTALL) '.[torch,report,etcd,benchmark,dev,torchrec-test]'
+	$(PIP_INSTALL) '.[torch,report,etcd,storage,benchmark,dev,torchrec-test]'
 	$(VENV)/bin/python -m pip install --constraint constraints.txt --no-deps torchrec
 	touch $@ $(VENV)/runtime.stamp

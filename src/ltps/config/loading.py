@@ -14,16 +14,17 @@ from pydantic import BaseModel, ValidationError
 from ltps.config.etcd_urls import redact_password
 from ltps.config.removed_keys import UPGRADE_STEPS
 from ltps.config.schema import JobConfig
+from ltps.config.storage_urls import URL_PATTERN, Location, parse_location
 
 Model = TypeVar("Model", bound=BaseModel)
 _PATH_SECTIONS = {
     name: section
     for section, section_field in JobConfig.model_fields.items()
     for name, field in getattr(section_field.annotation, "model_fields", {}).items()
-    if field.annotation in (Path, Path | None)
+    if field.annotation in (Path, Path | None, Location | None)
 }
 PATH_KEYS = tuple(_PATH_SECTIONS)
-_DIRECTORY_KEYS = ("job.initial_state", "job.initial_checkpoint")
+_WARM_START_KEYS = ("job.initial_state", "job.initial_checkpoint")
 
 
 class ConfigError(ValueError):
@@ -32,10 +33,17 @@ class ConfigError(ValueError):
 
 def parse_local_path(text: str, source: str = "") -> Path:
     """Refuse a URL, which `Path` would turn into a relative path. `source` prefixes the error."""
-    if match := re.match(r"[a-zA-Z][\w+.:-]*://", text):
+    if match := re.match(URL_PATTERN, text):
         problem = f"expected a path in a mounted file system, got a URL ({match[0]})"
         raise ConfigError(f"{source}: {problem}" if source else problem)
     return Path(text)
+
+
+def parse_path_or_url(text: str, source: str) -> str | Path:
+    try:
+        return parse_location(text)
+    except ValueError as error:
+        raise ConfigError(f"{source}: {error}") from None
 
 
 def read_toml(path: Path) -> dict[str, Any]:
@@ -143,11 +151,11 @@ def build_config(
             key, value = f"{section}.{name}", table[name]
             if not isinstance(value, str):
                 raise ConfigError(f"{job}: {key}: should be a path string, got {value!r}")
-            base_directory = Path() if key in assignments else directory
-            file_path = (
-                base_directory / parse_local_path(os.path.expanduser(value), f"{job}: {key}")
-            ).absolute()
-            is_valid = file_path.is_file() or (key in _DIRECTORY_KEYS and file_path.is_dir())
+            parse = parse_path_or_url if key in _WARM_START_KEYS else parse_local_path
+            if isinstance(location := parse(os.path.expanduser(value), f"{job}: {key}"), str):
+                continue
+            file_path = ((Path() if key in assignments else directory) / location).absolute()
+            is_valid = file_path.is_file() or (key in _WARM_START_KEYS and file_path.is_dir())
             if name in required_paths and not is_valid:
                 problem = (
                     "expected a file, got a directory" if file_path.is_dir() else "no such file"

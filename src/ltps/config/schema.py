@@ -15,6 +15,7 @@ from pydantic import (
 )
 
 from ltps.config.etcd_urls import parse_endpoint, redact_password
+from ltps.config.storage_urls import Location
 
 DataScope = Literal["global", "site", "worker"]
 
@@ -43,8 +44,8 @@ class JobSection(Section):
     script: Path
     arguments: list[str] = []
     step_count: int | None = Field(default=None, ge=1, lt=2**31)
-    initial_state: Path | None = None
-    initial_checkpoint: Path | None = None
+    initial_state: Location | None = None
+    initial_checkpoint: Location | None = None
     evaluation_script: Path | None = None
     stop_time: str | None = None
     max_restart_count: int = Field(default=0, ge=0)
@@ -67,6 +68,10 @@ class JobSection(Section):
 
     def has_warm_start(self) -> bool:
         return bool(self.initial_state or self.initial_checkpoint)
+
+    def get_warm_start(self) -> str | Path | None:
+        """A string is a URL."""
+        return self.initial_checkpoint or self.initial_state
 
     def describe_warm_start(self) -> str:
         if self.initial_checkpoint:

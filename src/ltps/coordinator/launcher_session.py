@@ -80,7 +80,7 @@ class CoordinatorClient(SessionNode):
         self._completed_indexes: frozenset[int] = frozenset()
         self.located_record: GenerationRecord | None = None
         """The run's record at the latest `request_record`, or start of a download."""
-        self._warm_start = WarmStartProvider(context.config)
+        self._warm_start = WarmStartProvider(context.config, reads_urls=is_collector)
         self._exchange = PartExchange(
             context.network, context.executor, self._warm_start.read_range
         )

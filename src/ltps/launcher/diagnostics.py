@@ -162,7 +162,8 @@ def check_deadline(
     config: JobConfig, estimate: TrafficEstimate | None, earlier_run: Path | None
 ) -> Iterator[Finding]:
     """Recommend a deadline from an earlier run's step times, or else from the dry run's."""
-    directory = earlier_run or config.job.initial_checkpoint
+    source = config.job.initial_checkpoint
+    directory = earlier_run or (source if isinstance(source, Path) else None)
     if directory and not earlier_run and directory.name == BEST_DIRECTORY_NAME:
         directory = directory.parent
     if directory and list_logs(directory):

@@ -13,7 +13,7 @@ def add_input_files(
 ) -> RunRequest:
     """A file that this host lacks adds no input, and so equals any earlier one."""
     inputs = dict(request.inputs)
-    offer = WarmStartProvider(config).inspect_source(None)
+    offer = WarmStartProvider(config, reads_urls=True).inspect_source(None)
     if offer.fingerprint:
         inputs[WARM_START_KEY] = offer.fingerprint
     if offer.content_id and not offer.error:  # The job cannot have started from an outdated copy.

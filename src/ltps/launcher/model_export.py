@@ -19,6 +19,7 @@ from ltps.checkpoint.export import (
 )
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError, Manifest
+from ltps.checkpoint.object_storage import ObjectStorage, StorageError
 from ltps.checkpoint.records import RunRecord
 from ltps.checkpoint.score import read_score
 from ltps.checkpoint.store import CheckpointStore
@@ -88,6 +89,20 @@ def export_from_directory(directory: Path, output_path: Path) -> int:
         step, history_ids = best.step if best else None, read_output_history_ids(output_directory)
         return export_from_servers(Connection(record), output_path, step, history_ids)
     return export_from_stores([directory], output_path)
+
+
+def export_to_url(directory: Path, url: str) -> int:
+    """Like `export_from_directory`, through a temporary file."""
+    storage = ObjectStorage(url)
+    with tempfile.TemporaryDirectory(prefix="ltps-export-") as temporary_directory:
+        step = export_from_directory(directory, path := Path(temporary_directory, MODEL_FILE_NAME))
+        file = path.open("rb")
+    with file:  # It has no name any more, so a killed upload leaves nothing on the disk.
+        try:
+            storage.upload_file(Path(f"/proc/self/fd/{file.fileno()}"))
+        except StorageError as error:
+            raise StorageError(f"cannot upload {url}: {error}") from None
+    return step
 
 
 def start_download(

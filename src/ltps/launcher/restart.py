@@ -73,7 +73,7 @@ def check_restart(directory: Path, config: JobConfig, stop_time: float) -> None:
             f"job.stop_time = {config.job.stop_time} has passed, so --restart would discard the "
             f"run in {directory} and train nothing"
         )
-    if source := config.job.initial_checkpoint or config.job.initial_state:
+    if isinstance(source := config.job.get_warm_start(), Path):
         paths = [directory / "hosts", *list_result_paths(directory)]
         source = source.resolve()
         if directory.resolve().is_relative_to(source) or any(

@@ -70,8 +70,7 @@ def compute_input_digests(config: JobConfig, inputs: dict[str, Any]) -> dict[str
 
 
 def check_warm_start_exists(config: JobConfig) -> None:
-    path = config.job.initial_checkpoint or config.job.initial_state
-    if path and not path.exists():
+    if isinstance(path := config.job.get_warm_start(), Path) and not path.exists():
         raise ConfigError(f"{config.job.describe_warm_start()}: no such file or directory")
 
 

@@ -62,7 +62,7 @@ def map_state_dict(path: Path) -> dict[str, MappedTensor]:
     state_dict: dict[str, MappedTensor] = {}
     file_path = path
     try:
-        for file_path, keys in _list_files(path).items():
+        for file_path, keys in list_state_files(path).items():
             tensors = map_tensors(file_path)
             for key in tensors if keys is None else keys:
                 if key not in tensors:
@@ -94,13 +94,13 @@ def compute_fingerprint(state_dict: dict[str, MappedTensor], is_sampled: bool = 
 def read_state_metadata(path: Path) -> dict[str, str]:
     """Return the safetensors metadata of a `path` that `map_state_dict` has accepted."""
     metadata: dict[str, str] = {}
-    for file_path in _list_files(path):
+    for file_path in list_state_files(path):
         with file_path.open("rb") as file:
             metadata |= read_header(file.read).metadata
     return metadata
 
 
-def _list_files(path: Path) -> Mapping[Path, list[str] | None]:
+def list_state_files(path: Path) -> Mapping[Path, list[str] | None]:
     """Return the safetensors files, each with its keys, or None for all of its keys."""
     if path.is_dir():
         paths = sorted(path.glob("*.safetensors.index.json")) or sorted(path.glob("*.safetensors"))

@@ -1,12 +1,19 @@
 """A launcher's side of a warm start. Its file I/O runs on the launcher's executor."""
 
+from pathlib import Path
+
+import msgspec
+
 from ltps.checkpoint.format import CheckpointError, CheckpointId, CorruptDataError
+from ltps.checkpoint.object_storage import StorageError
 from ltps.checkpoint.replication import RANGE_SIZE, STORAGE_ERRORS, PartRangeRequest
 from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.checkpoint.warm_start.checkpoint_source import CheckpointSource
 from ltps.checkpoint.warm_start.offer import WarmStartOffer
 from ltps.checkpoint.warm_start.plan import WarmStartPlan
+from ltps.checkpoint.warm_start.remote_source import RemoteSource
 from ltps.checkpoint.warm_start.state_source import StateSource
+from ltps.config.loading import ConfigError
 from ltps.config.schema import JobConfig
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
@@ -14,16 +21,48 @@ from ltps.tensors.state_file import InitialStateError
 
 
 class WarmStartProvider:
-    def __init__(self, config: JobConfig) -> None:
+    def __init__(self, config: JobConfig, reads_urls: bool = False) -> None:
+        """Only the coordinators' hosts read URLs, so that the others need no credentials."""
         self._config = config
+        self._reads_urls = reads_urls
+        self._download: tuple[str, ModelSpec, WarmStartOffer] | None = None
+        """The fingerprint, model and offer of a `_plan` that is from a URL."""
         self._plan: WarmStartPlan | None = None
         self._open_patches: dict[tuple[CheckpointId, str, int], tuple[int, PieceReader]] = {}
         """By the next offset of each download."""
 
     def inspect_source(self, model: ModelSpec | None) -> WarmStartOffer:
         """Describe this host's source. With `model`, also verify it and prepare its patches."""
+        source = self._config.job.get_warm_start()
+        if not isinstance(source, str):
+            return self._inspect_path(source, model)
+        description = self._config.job.describe_warm_start()
+        if not self._reads_urls:
+            return WarmStartOffer(has_path=False, error=f"{description}: no host can read it")
+        try:
+            remote = RemoteSource(source, is_checkpoint=bool(self._config.job.initial_checkpoint))
+        except (ConfigError, StorageError) as error:
+            return WarmStartOffer(error=f"{description}: {error}")
+        if model is None:
+            return WarmStartOffer(fingerprint=remote.fingerprint)
+        # Only the selected host downloads, and only once, although a start may be repeated.
+        if not (self._download and self._download[:2] == (remote.fingerprint, model)):
+            self._download = remote.fingerprint, model, self._inspect_copy(remote, model)
+        self._open_patches = {}
+        return self._download[2]
+
+    def _inspect_copy(self, remote: RemoteSource, model: ModelSpec) -> WarmStartOffer:
+        try:
+            with remote.download() as path:
+                offer = self._inspect_path(path, model)
+        except (InitialStateError, *STORAGE_ERRORS) as error:
+            offer = WarmStartOffer(error=f"{self._config.job.describe_warm_start()}: {error}")
+        message = offer.error and remote.replace_local_paths(offer.error)
+        return msgspec.structs.replace(offer, fingerprint=remote.fingerprint, error=message)
+
+    def _inspect_path(self, path: Path | None, model: ModelSpec | None) -> WarmStartOffer:
         job = self._config.job
-        path, description = job.initial_checkpoint or job.initial_state, job.describe_warm_start()
+        description = job.describe_warm_start()
         try:
             if not (path and path.exists()):
                 return WarmStartOffer(has_path=False, error=f"{description}: no host has this path")
@@ -49,7 +88,7 @@ class WarmStartProvider:
 
     def release_source(self) -> None:
         """Unmap the source, which a job with a saved checkpoint never reads again."""
-        self._plan, self._open_patches = None, {}
+        self._plan, self._open_patches, self._download = None, {}, None
 
     def read_range(self, request: PartRangeRequest) -> tuple[int, bytes]:
         """A RangeReader for the patches, which are generated as they are read in order."""
