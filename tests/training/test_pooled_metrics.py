@@ -9,7 +9,7 @@ import pytest
 import torch
 import torchmetrics
 from safetensors.torch import load_file
-from torchmetrics import classification
+from torchmetrics import classification, retrieval
 
 from ltps.control.tensor_sums import SumError, check_size, get_byte_count, sum_arrays
 from ltps.exchange.assignment import ExitCode
@@ -108,7 +108,7 @@ def compute_pooled(monkeypatch, metrics):
     return metrics[0].compute()
 
 
-@pytest.mark.filterwarnings("ignore:The ``compute`` method", "ignore:Metric `Spearman")
+@pytest.mark.filterwarnings("ignore:The ``compute`` method")
 @pytest.mark.parametrize(
     ("create_metric", "worker_count"),
     [
@@ -119,7 +119,7 @@ def compute_pooled(monkeypatch, metrics):
         (classification.BinaryCalibrationError, 4),
         (torchmetrics.MeanSquaredError, 4),
         (torchmetrics.PearsonCorrCoef, 4),
-        (torchmetrics.RetrievalNormalizedDCG, 4),
+        (retrieval.RetrievalNormalizedDCG, 4),
         (torchmetrics.MaxMetric, 4),
     ],
 )
@@ -130,7 +130,7 @@ def test_metric_equals_that_of_one_process(monkeypatch, create_metric, worker_co
         for _ in range((index + 1) % 3):  # Worker 2 has no samples.
             scores = torch.rand(50 + index % 7, generator=generator) ** (1 + index % 4)
             arguments = [scores, torch.bernoulli(scores, generator=generator).long()]
-            if isinstance(metric, torchmetrics.RetrievalNormalizedDCG):
+            if isinstance(metric, retrieval.RetrievalNormalizedDCG):
                 arguments.append(torch.randint(9, scores.shape, generator=generator))
             elif isinstance(metric, torchmetrics.PearsonCorrCoef):
                 arguments[1] = arguments[1].float()
