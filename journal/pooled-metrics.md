@@ -22,6 +22,6 @@ gathers its states in `compute()`. A ported script has no process group, so the 
   A real job of 512 workers was not run; the tests sum 512 workers' values in one process.
 - A caller with a short partition repeats its offer after every idle step. With tensors, that would resend megabytes per step, so it waits in a barrier and offers once more.
 - If some workers call `sum_tensors` while others call `average_metrics`, the smaller group is served first: it is in a call that the others omit.
-  The first draft always served sums first, which would have split a sum whenever worker 0 logged a metric of its own.
+  Always serving sums first would split a sum whenever worker 0 logs a metric of its own.
 
 A wrong guess: that a tensor state has one shape on all workers. `PearsonCorrCoef` has `()` after one update and `(1,)` after two.
