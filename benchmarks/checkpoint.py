@@ -24,12 +24,15 @@ from ltps.checkpoint.format import (
     CheckpointId,
     Manifest,
     PartInfo,
+    SlotSelection,
     get_shard_part_name,
 )
+from ltps.checkpoint.part_slices import open_slice
 from ltps.checkpoint.parts import (
     encode_shard_part,
     encode_workers_part,
     get_source_shards,
+    list_default_placements,
     load_shard_part,
 )
 from ltps.checkpoint.replication import RANGE_SIZE, PartRangeRequest
@@ -67,10 +70,14 @@ def write_snapshot(store: CheckpointStore, snapshot: ShardSnapshot) -> tuple[str
 
 
 def restore_shard(store: CheckpointStore, manifest: Manifest, shard_count: int) -> None:
-    state = ShardState(Layout(manifest.model, shard_count), 0)
-    for source in get_source_shards(manifest.shard_count, shard_count, state.shard):
-        part = get_shard_part_name(source)
-        pieces = store.read_part(CHECKPOINT_ID, part, manifest.parts[part])
+    state = ShardState(Layout(manifest.model, shard_count), shard_count // 2)
+    slots = state.layout.get_default_slots(state.shard)
+    for source in get_source_shards(manifest.shard_count, manifest.placements, slots):
+        info = manifest.parts[part := get_shard_part_name(source)]
+        pieces = store.read_part(CHECKPOINT_ID, part, info)
+        if shard_count != manifest.shard_count:
+            selection = SlotSelection(info, slots.start, slots.stop)
+            pieces = open_slice(store, CHECKPOINT_ID, part, selection).iterate_pieces()
         load_shard_part([state], source, manifest.shard_count, pieces)
 
 
@@ -125,7 +132,15 @@ def measure_checkpoint(layout: Layout, store: CheckpointStore) -> None:
     with ThreadPoolExecutor(4) as pool:
         parts = dict(pool.map(write_shard, range(shard_count)))
     parts[WORKERS_PART] = store.write_part(CHECKPOINT_ID, WORKERS_PART, [encode_workers_part({})])
-    manifest = Manifest(CHECKPOINT_ID, layout.model, shard_count, 1, parts, replicas={})
+    manifest = Manifest(
+        CHECKPOINT_ID,
+        layout.model,
+        shard_count,
+        1,
+        parts,
+        {},
+        placements=list_default_placements(layout, ["main"]),
+    )
     store.write_manifest(manifest, CHECKPOINT_ID.generation)
     run_case("restore", lambda: restore_shard(store, manifest, shard_count))
     run_case("restore with one more shard", lambda: restore_shard(store, manifest, shard_count + 1))

@@ -39,7 +39,7 @@ def test_rows_of_any_width_reach_their_shards(width):
         total.add_batch(chunks)
         positions = np.arange(total.blocks.count)
         row_ids, rows = context.stripes.join_blocks(1, total.blocks, positions)
-        assert (context.layout.locate_rows(row_ids)[0] == shard).all()
+        assert (context.layout.locate_rows(1, row_ids) == shard).all()
         received[row_ids // 7] += rows
     assert (abs(received - values) <= abs(values) / 8).all()
 

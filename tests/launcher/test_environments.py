@@ -45,7 +45,9 @@ def test_kernel_with_a_truncated_cache_file_is_compiled_again(tmp_path):
     shutil.copytree(PACKAGE_DIRECTORY, tmp_path / "ltps")
     environment = {"PYTHONPATH": str(tmp_path), "NUMBA_CACHE_DIR": ""}
     run_python("from ltps.torch import Trainer", environment)
-    for path in tmp_path.rglob("row_kernels.compute_local_rows*.nbi"):
+    paths = list(tmp_path.rglob("slots._find_rows*.nbi"))
+    assert paths
+    for path in paths:
         path.write_bytes(b"")
     run_python("from ltps.torch import Trainer", environment)
 

@@ -28,7 +28,9 @@ class PromiseChecker:
         windows = np.arange(step_count)[:, None] // record.get_window_step_count(worker_count)
         counts = record.TABLE_ROW_COUNT, record.DENSE_ROW_COUNT
         rows = np.hstack([windows * count + np.arange(count) for count in counts])
-        self.shards = Layout(ModelSpec([], []), cluster["shard_count"]).locate_rows(rows)[0]
+        segments = np.tile(np.repeat([1, 0], counts), step_count)
+        layout = Layout(ModelSpec([], []), cluster["shard_count"])
+        self.shards = layout.locate_rows(segments, rows.ravel()).reshape(rows.shape)
         """Indexed by origin step and row."""
         if claims.estimate_ratios:
             remove_estimates(self.history, claims, self.shards)

@@ -61,17 +61,20 @@ def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[li
     for step in range(2**31):
         yield states
         for segment in (0, 1):
-            parameters = np.stack([state.parameters[segment] for state in states])
-            total = np.zeros_like(parameters)
-            is_used = np.zeros(parameters.shape[:2], bool)
+            parameters = np.empty_like(
+                states[0].parameters[segment], shape=MODEL.parameters[segment].shape
+            )
+            shard_ids = [state.default_rows[segment].list_ids() for state in states]
+            for state, ids in zip(states, shard_ids, strict=True):
+                parameters[ids] = state.parameters[segment]
+            total, is_used = np.zeros_like(parameters), np.zeros(len(parameters), bool)
             for partition in range(worker_count):
-                rows = layout.locate_rows(select_rows(partition, step) if segment else DENSE_ROWS)
+                rows = select_rows(partition, step) if segment else DENSE_ROWS
                 total[rows] += compute_gradient(partition, step, parameters[rows])
                 is_used[rows] = True
-            for state in states:
-                local_rows = np.flatnonzero(is_used[state.shard])
-                mean = total[state.shard, local_rows] / np.float32(worker_count)
-                state.apply_gradient(segment, local_rows, mean, [ADAM, ADAGRAD])
+            for state, ids in zip(states, shard_ids, strict=True):
+                mean = total[ids[is_used[ids]]] / np.float32(worker_count)
+                state.apply_rows(segment, ids[is_used[ids]], mean, [ADAM, ADAGRAD], step)
 
 
 def compute_reference_checksums(

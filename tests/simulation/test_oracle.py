@@ -121,8 +121,9 @@ def test_lost_optimizer_state_is_found(monkeypatch):
     load_shard_part = restore.load_shard_part
 
     def load_without_momentum(states, *arguments):
-        load_shard_part(states, *arguments)
+        row_count = load_shard_part(states, *arguments)
         states[0].slots[0][0][:] = 0
+        return row_count
 
     monkeypatch.setattr(restore, "load_shard_part", load_without_momentum)
     assert_violation("differs from its state at step")

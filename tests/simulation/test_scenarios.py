@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
-from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
+from ltps.checkpoint.parts import encode_shard_part, encode_workers_part, list_default_placements
 from ltps.checkpoint.store import CheckpointStore
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
@@ -47,7 +47,13 @@ def write_checkpoint(simulation, step):
             for name, content in zip(get_part_names(cluster.shard_count), contents, strict=True)
         }
         manifest = Manifest(
-            checkpoint_id, workload.model, cluster.shard_count, cluster.worker_count, parts, {}
+            checkpoint_id,
+            workload.model,
+            cluster.shard_count,
+            cluster.worker_count,
+            parts,
+            {},
+            placements=list_default_placements(workload.layout, cluster.sites),
         )
         store.write_manifest(manifest, generation=1)
 

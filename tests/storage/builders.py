@@ -6,11 +6,20 @@ from pathlib import Path
 import numpy as np
 
 from ltps.checkpoint.file_system import LocalFileSystem
-from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_shard_part_name
+from ltps.checkpoint.format import (
+    WORKERS_PART,
+    CheckpointId,
+    Manifest,
+    PartDigest,
+    PartPlacement,
+    get_shard_part_name,
+)
+from ltps.checkpoint.part_slices import PartSlice
 from ltps.checkpoint.parts import (
     encode_shard_part,
     encode_workers_part,
     get_source_shards,
+    list_default_placements,
     load_shard_part,
 )
 from ltps.checkpoint.store import CheckpointStore
@@ -20,6 +29,7 @@ from ltps.tensors.layout import Layout
 from ltps.tensors.model import DynamicOptions, GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.shard_state import ShardState, get_parameter_rows
 
+SITES = ["a", "b", "c", "d"]
 NORMAL = Initializer("normal", (0.0, 1.0))
 MODEL = ModelSpec(
     parameters=(
@@ -57,19 +67,21 @@ def create_dynamic_model(group_index=2, **options) -> ModelSpec:
     return ModelSpec((*MODEL.parameters, table), MODEL.groups)
 
 
-def create_states(shard_count, model=MODEL, **options) -> list[ShardState]:
-    layout = Layout(model, shard_count)
+def create_states(shard_count, model=MODEL, home_count=1, **options) -> list[ShardState]:
+    layout = Layout(model, shard_count, home_count)
     return [create_initial_state(layout, shard, 7, **options) for shard in range(shard_count)]
 
 
-def apply_global_gradient(states, segment, rows, gradient, hyperparameters, step=0) -> None:
-    shards, _ = states[0].layout.locate_rows(rows)
+def apply_global_gradient(
+    states, segment, rows, gradient, hyperparameters, step=0, locate_rows=None
+) -> None:
+    shards = (locate_rows or states[0].layout.locate_rows)(segment, rows)
     for state in states:
         mask = shards == state.shard
         state.apply_rows(segment, rows[mask], gradient[mask], hyperparameters, step)
 
 
-def train_states(states, steps, first_step=0) -> list[ShardState]:
+def train_states(states, steps, first_step=0, locate_rows=None) -> list[ShardState]:
     """Apply the gradients of `steps` in a job whose step 0 is `first_step`."""
     layout = states[0].layout
     hyperparameters = [group.options for group in layout.model.groups]
@@ -80,10 +92,21 @@ def train_states(states, steps, first_step=0) -> list[ShardState]:
             if segment.is_dynamic:
                 rows = generator.permutation(ID_POOL)[:500]
             gradient = generator.standard_normal((len(rows), segment.row_width), np.float32)
-            apply_global_gradient(states, index, rows, gradient, hyperparameters, step - first_step)
+            apply_global_gradient(
+                states, index, rows, gradient, hyperparameters, step - first_step, locate_rows
+            )
         for state in states:
             state.end_step(step - first_step)
     return states
+
+
+def read_global_rows(states, segment, ids) -> np.ndarray:
+    layout = states[0].layout
+    values = np.empty((len(ids), layout.segments[segment].row_width), np.float32)
+    shards = layout.locate_rows(segment, ids)
+    for state in states:
+        values[shards == state.shard] = state.read_rows(segment, ids[shards == state.shard])
+    return values
 
 
 def gather_parameters(states) -> dict[str, np.ndarray]:
@@ -92,14 +115,11 @@ def gather_parameters(states) -> dict[str, np.ndarray]:
     parameters = {}
     for parameter in layout.model.parameters:
         segment, rows = get_parameter_rows(layout, parameter)
-        if parameter.dynamic:
-            stacked = np.stack([state.read_rows(segment, ID_POOL) for state in states])
-            shards, _ = layout.locate_rows(ID_POOL)
-            parameters[parameter.name] = stacked[shards, np.arange(len(ID_POOL))]
-            continue
-        stacked = np.stack([state.parameters[segment] for state in states])
-        values = stacked[layout.locate_rows(np.arange(rows.start, rows.stop))].ravel()
-        parameters[parameter.name] = values[: math.prod(parameter.shape)].reshape(parameter.shape)
+        ids = ID_POOL if parameter.dynamic else np.arange(rows.start, rows.stop)
+        values = read_global_rows(states, segment, ids)
+        if not parameter.dynamic:
+            values = values.ravel()[: math.prod(parameter.shape)].reshape(parameter.shape)
+        parameters[parameter.name] = values
     return parameters
 
 
@@ -107,19 +127,33 @@ def encode_state(state) -> bytes:
     return b"".join(encode_shard_part(state.take_snapshot()))
 
 
-def restore_states(sources, shard_count, piece_size=1000):
+def list_placements(states) -> list[PartPlacement]:
+    return list_default_placements(states[0].layout, SITES)
+
+
+def open_part_slice(part: bytes, slots: range, info=None) -> PartSlice:
+    info = info or PartDigest([part]).get_info()
+    return PartSlice(lambda offset, length: part[offset : offset + length], info, slots)
+
+
+def restore_states(sources, shard_count, piece_size=1000, placements=None):
+    """Return shards with their default rows, which each takes from slices of the parts."""
     parts = [encode_state(source) for source in sources]
     layout = Layout(sources[0].layout.model, shard_count)
     states = [ShardState(layout, shard) for shard in range(shard_count)]
     for state in states:
-        for index in get_source_shards(len(parts), shard_count, state.shard):
-            part = parts[index]
-            pieces = (part[start : start + piece_size] for start in range(0, len(part), piece_size))
-            load_shard_part([state], index, len(parts), pieces)
+        slots, row_count = layout.get_default_slots(state.shard), 0
+        for index in get_source_shards(len(parts), placements or list_placements(sources), slots):
+            part = open_part_slice(parts[index], slots)
+            pieces = (part.read_range(i, piece_size) for i in range(0, part.size, piece_size))
+            row_count += load_shard_part([state], index, len(parts), pieces)
+        assert row_count == sum(rows.count for rows in state.default_rows)
     return states
 
 
-def save_checkpoint(directory: Path, states, step, buffers=b"") -> list[CheckpointStore]:
+def save_checkpoint(
+    directory: Path, states, step, buffers=b"", placements=None
+) -> list[CheckpointStore]:
     """Write each part to two of `len(states)` stores, and the manifest to all of them."""
     stores = [
         CheckpointStore(LocalFileSystem(), directory / f"server-{index}", f"store-{index}")
@@ -133,7 +167,10 @@ def save_checkpoint(directory: Path, states, step, buffers=b"") -> list[Checkpoi
         for store in (stores[index - 1], stores[index % len(stores)]):
             parts[part] = store.write_part(checkpoint_id, part, [content])
             replicas.setdefault(part, []).append(store.store_id)
-    manifest = Manifest(checkpoint_id, states[0].layout.model, len(states), 1, parts, replicas)
+    model, placements = states[0].layout.model, placements or list_placements(states)
+    manifest = Manifest(
+        checkpoint_id, model, len(states), 1, parts, replicas, placements=placements
+    )
     for store in stores:
         store.grant_generation(1)
         store.write_manifest(manifest, 1)

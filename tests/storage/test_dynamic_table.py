@@ -191,7 +191,7 @@ def test_corrupt_replica_leaves_no_ids_behind():
     assert encode_state(target) == part
 
 
-def test_export_has_sorted_ids_and_format_2(tmp_path):
+def test_export_has_sorted_ids_and_format_3(tmp_path):
     states = train_states(create_states(3, create_dynamic_model(**POLICY)), range(15))
     save_checkpoint(tmp_path, states, 15)
     export_checkpoint(checkpoint := find_newest_checkpoint([tmp_path]), tmp_path / "model")
@@ -199,7 +199,7 @@ def test_export_has_sorted_ids_and_format_2(tmp_path):
     assert exported["roads.ids"].tolist() == list_stored_ids(states)
     expected = gather_parameters(states)["roads.weight"][np.isin(ID_POOL, exported["roads.ids"])]
     np.testing.assert_equal(exported["roads.weight"], expected)
-    assert encode_record(checkpoint.manifest).startswith(b'{"format":2')
+    assert encode_record(checkpoint.manifest).startswith(b'{"format":3')
 
 
 def test_expired_rows_are_reused_and_do_not_count_toward_the_limit():

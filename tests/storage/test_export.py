@@ -28,7 +28,6 @@ from ltps.tensors.shard_state import ShardState
 from tests.storage.builders import (
     NORMAL,
     create_states,
-    encode_state,
     gather_parameters,
     save_checkpoint,
     train_states,
@@ -204,4 +203,7 @@ def test_format_1_checkpoint_remains_readable(tmp_path):
     for shard in range(2):
         load_shard_part([state], shard, 2, [checkpoint.find_part(f"shard-{shard}").read_bytes()])
     expected_state = safetensors.numpy.load_file(tmp_path / "expected_state.safetensors")
-    np.testing.assert_equal(safetensors.numpy.load(encode_state(state)), expected_state)
+    actual_state = {f"{i}.update_counts": counts for i, counts in enumerate(state.update_counts)}
+    for name, store in state.stores.items():
+        actual_state |= {f"{name}.{column}": values for column, values in store.columns.items()}
+    np.testing.assert_equal(actual_state, expected_state)

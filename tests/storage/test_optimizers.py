@@ -145,7 +145,7 @@ def test_rowwise_adagrad_accumulates_the_mean_square_of_each_row():
             0.2 / (1 + 0.1 * step) * gradient / (square_sum[rows] ** 0.5 + 0.1)
         )
     assert_parameters_match(states, tensors)
-    assert [slot.shape for slot in states[0].slots[1]] == [(10, 1)]
+    assert [slot.shape for slot in states[0].slots[1]] == [(len(states[0].parameters[1]), 1)]
 
 
 @pytest.mark.parametrize(

@@ -95,8 +95,10 @@ def test_snapshot_is_consistent_while_another_thread_applies_gradients():
 def test_part_is_a_standard_safetensors_file():
     [state] = train_states(create_states(1), range(2))
     tensors = safetensors.numpy.load(encode_state(state))
-    np.testing.assert_equal(tensors["1.parameters"], state.parameters[1])
-    np.testing.assert_equal(tensors["2.slot0"], state.slots[2][0])
+    slots = [state.layout.compute_slots(i, np.arange(len(state.parameters[i]))) for i in range(3)]
+    np.testing.assert_equal(tensors["1.parameters"], state.parameters[1][slots[1].argsort()])
+    np.testing.assert_equal(tensors["2.slot0"], state.slots[2][0][slots[2].argsort()])
+    assert tensors["2.index"].tolist() == [[slot, 1] for slot in sorted(slots[2])]
     assert tensors["1.update_counts"].tolist() == [2]
 
 

@@ -4,7 +4,7 @@ import contextlib
 import io
 import math
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -37,7 +37,7 @@ from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.checkpoint.store import StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor
 from ltps.exchange.assignment import Outcome, WorkerState
-from ltps.tensors.layout import Layout, Values
+from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import ParameterSpec, SeededInitializer, get_sibling_name
 from ltps.tensors.safetensors_header import create_entry, encode_header, read_header
 from ltps.tensors.shard_state import PARAMETERS, get_parameter_rows
@@ -226,10 +226,9 @@ def export_checkpoint(
     `job.initial_state` refuses a file that was written with a `failure`.
     """
     manifest = checkpoint.manifest
-    layout = Layout(manifest.model, manifest.shard_count)
     buffers = select_model_buffers(checkpoint.read_worker_states())
-    paths = checkpoint.find_shard_parts()
-    dynamic_tensors = _list_dynamic_tensors(MappedCheckpoint(layout, paths))
+    mapped = MappedCheckpoint(manifest, checkpoint.find_shard_parts())
+    dynamic_tensors = _list_dynamic_tensors(mapped)
     entries = {
         name: create_entry("F32", parameter.shape)
         for parameter in manifest.model.parameters
@@ -250,26 +249,20 @@ def export_checkpoint(
     encoded_header = encode_header({name: entries[name] for name in order}, metadata)
     header = read_header(io.BytesIO(encoded_header).read)
 
-    with (
-        contextlib.ExitStack() as open_parts,
-        _create_atomically(output_path) as output,
-        ThreadPoolExecutor(_THREAD_COUNT) as pool,
-    ):
+    with _create_atomically(output_path) as output, ThreadPoolExecutor(_THREAD_COUNT) as pool:
 
-        def export_window(window: tuple[ParameterSpec, range]) -> None:
-            parameter, rows = window
-            segment, parameter_rows = get_parameter_rows(layout, parameter)
-            values = _gather_rows(layout, parts, segment, rows)
-            start = (rows.start - parameter_rows.start) * values.shape[1]
+        def export_window(window: tuple[ParameterSpec, Callable[[Ids], Values], range]) -> None:
+            parameter, read_rows, rows = window
+            values = read_rows(np.arange(rows.start, rows.stop))
+            start = rows.start * values.shape[1]
             data = values.reshape(-1)[: math.prod(parameter.shape) - start].data.cast("B")
             for name in (parameter.name, *parameter.aliases):
                 _write_range(output, header.get_offset(name) + start * _VALUE_SIZE, data)
 
-        parts = [open_parts.enter_context(contextlib.closing(_ShardPart(path))) for path in paths]
         _write_range(output, 0, encoded_header)
         for name, (_, data) in buffers.items():
             _write_range(output, header.get_offset(name), data)
-        list(pool.map(export_window, _iterate_windows(layout)))
+        list(pool.map(export_window, _iterate_windows(mapped)))
         for name, tensor in dynamic_tensors.items():
             offset = header.get_offset(name)
             for piece in tensor.iterate_pieces(2 * _WINDOW_SIZE):
@@ -298,42 +291,18 @@ def _list_dynamic_tensors(checkpoint: MappedCheckpoint) -> dict[str, LazyTensor]
     return tensors
 
 
-class _ShardPart:
-    """Keeps a verified part open, so that a running job's retention cannot interrupt the export."""
-
-    def __init__(self, path: Path) -> None:
-        self._file = path.open("rb")
-        self._header = read_header(self._file.read)
-
-    def read_parameters(self, segment: int, first_row: int, row_count: int) -> Values:
-        name = f"{segment}.parameters"
-        width = self._header.tensors[name].shape[1]
-        offset = self._header.get_offset(name) + first_row * width * _VALUE_SIZE
-        data = os.pread(self._file.fileno(), row_count * width * _VALUE_SIZE, offset)
-        return np.frombuffer(data, np.float32).reshape(row_count, width)
-
-    def close(self) -> None:
-        self._file.close()
-
-
-def _iterate_windows(layout: Layout) -> Iterator[tuple[ParameterSpec, range]]:
+def _iterate_windows(
+    checkpoint: MappedCheckpoint,
+) -> Iterator[tuple[ParameterSpec, Callable[[Ids], Values], range]]:
+    """Yield each fixed parameter, with its reader, for each window of its rows."""
+    layout = checkpoint.layout
     for parameter in layout.model.parameters:
         segment, rows = get_parameter_rows(layout, parameter)
-        length = 1 + _WINDOW_SIZE // (layout.segments[segment].row_width * _VALUE_SIZE)
-        for start in range(0, len(rows), length):
-            yield parameter, rows[start : start + length]
-
-
-def _gather_rows(layout: Layout, parts: list[_ShardPart], segment: int, rows: range) -> Values:
-    local_rows = np.arange(rows.start // len(parts), -(-rows.stop // len(parts)))
-    first_row = local_rows[0] * len(parts)
-    values = np.empty(
-        (len(local_rows) * len(parts), layout.segments[segment].row_width), np.float32
-    )
-    for shard, part in enumerate(parts):
-        positions = layout.get_global_rows(shard, local_rows) - first_row
-        values[positions] = part.read_parameters(segment, int(local_rows[0]), len(local_rows))
-    return values[rows.start - first_row : rows.stop - first_row]
+        if rows:
+            read_rows = checkpoint.open_parameter(parameter)[PARAMETERS]
+            length = 1 + _WINDOW_SIZE // (layout.segments[segment].row_width * _VALUE_SIZE)
+            for start in range(0, len(rows), length):
+                yield parameter, read_rows, range(start, min(start + length, len(rows)))
 
 
 def _write_range(descriptor: int, offset: int, data: Buffer) -> None:

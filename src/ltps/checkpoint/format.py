@@ -9,9 +9,13 @@ import msgspec
 from ltps.checkpoint.file_system import Buffer
 from ltps.tensors.model import ModelSpec
 
-FORMAT_VERSION = 1
-DYNAMIC_FORMAT_VERSION = 2
-"""The format of a manifest with a dynamic table, which a reader of format 1 would take as empty."""
+FORMAT_VERSION = 3
+"""Of manifests and shard parts. Formats 1 and 2 placed rows as in `legacy_layout.py`."""
+LEGACY_FORMAT_VERSION = 1
+"""Also of all other records."""
+_DYNAMIC_FORMAT_VERSION = 2
+"""Format 1 with a dynamic table."""
+TRAILER_SIZE = 32
 WORKERS_PART = "workers"
 FAILURE_KEY = "ltps_failure"
 """In the metadata of an export that starts no other job."""
@@ -43,6 +47,45 @@ class PartInfo(msgspec.Struct, frozen=True):
     size: Annotated[int, msgspec.Meta(ge=0)]
     checksum: str
     """SHA-256 of the file, in hexadecimal."""
+    trailer: str = ""
+    """Its last TRAILER_SIZE bytes, which verify any range of a shard's part (`part_slices.py`)."""
+
+
+class PartDigest:
+    """Computes the PartInfo of a file from its pieces."""
+
+    def __init__(self, pieces: Iterable[Buffer] = ()) -> None:
+        self.size = 0
+        self._digest = hashlib.sha256()
+        self._trailer = b""
+        for piece in pieces:
+            self.add_piece(piece)
+
+    def add_piece(self, piece: Buffer) -> None:
+        self._digest.update(piece)
+        self._trailer = (self._trailer + piece[-TRAILER_SIZE:])[-TRAILER_SIZE:]
+        self.size += len(piece)
+
+    def get_info(self) -> PartInfo:
+        return PartInfo(self.size, self._digest.hexdigest(), self._trailer.hex())
+
+
+class PartPlacement(msgspec.Struct, frozen=True, array_like=True):
+    """What the rows of a shard's part have in common."""
+
+    home: str
+    """The name of their home's site."""
+    slot_start: int
+    slot_stop: int
+    """Their slots lie in this range. Other parts may have other rows of the same slots."""
+
+
+class SlotSelection(msgspec.Struct, frozen=True, array_like=True):
+    """Selects the rows of a range of slots from the part with `info`."""
+
+    info: PartInfo
+    start: int
+    stop: int
 
 
 class ParentRun(msgspec.Struct, frozen=True):
@@ -67,12 +110,22 @@ class Manifest(msgspec.Struct, frozen=True):
     parent: ParentRun | None = None
     metrics: dict[str, float | None] | None = None
     """Of a version that was saved because they were the best so far."""
+    placements: list[PartPlacement] | None = None
+    """By shard; None in formats 1 and 2."""
 
     def __post_init__(self) -> None:
         if set(self.parts) != set(get_part_names(self.shard_count)):
             raise ValueError(
                 f"parts {sorted(self.parts)} do not match shard_count={self.shard_count}"
             )
+        if self.placements is not None and len(self.placements) != self.shard_count:
+            raise ValueError(f"placements do not match shard_count={self.shard_count}")
+
+    def get_format_version(self) -> int:
+        if self.placements is not None:
+            return FORMAT_VERSION
+        has_dynamic_table = any(item.dynamic for item in self.model.parameters)
+        return _DYNAMIC_FORMAT_VERSION if has_dynamic_table else LEGACY_FORMAT_VERSION
 
 
 class _Record(msgspec.Struct):
@@ -98,8 +151,7 @@ def compute_checksum(pieces: Iterable[Buffer]) -> str:
 
 def encode_record(value: msgspec.Struct) -> bytes:
     content = msgspec.json.encode(value)
-    parameters = value.model.parameters if isinstance(value, Manifest) else ()
-    version = DYNAMIC_FORMAT_VERSION if any(item.dynamic for item in parameters) else FORMAT_VERSION
+    version = value.get_format_version() if isinstance(value, Manifest) else LEGACY_FORMAT_VERSION
     checksum = compute_checksum([b"%d" % version, content])
     return msgspec.json.encode(_Record(version, checksum, msgspec.Raw(content)))
 
@@ -110,10 +162,10 @@ def decode_record(data: bytes, record_type: type[T]) -> T:
         # The checksum covers the version, so that a bit flip is not reported as a newer format.
         if compute_checksum([b"%d" % record.format, bytes(record.content)]) != record.sha256:
             raise CorruptDataError("record checksum mismatch")
-        if record.format not in (FORMAT_VERSION, DYNAMIC_FORMAT_VERSION):
+        if not LEGACY_FORMAT_VERSION <= record.format <= FORMAT_VERSION:
             raise UnsupportedFormatError(
                 f"checkpoint format {record.format} is not supported: "
-                f"this release of ltps reads formats {FORMAT_VERSION} and {DYNAMIC_FORMAT_VERSION}"
+                f"this release of ltps reads formats {LEGACY_FORMAT_VERSION} to {FORMAT_VERSION}"
             )
         return msgspec.json.decode(record.content, type=record_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

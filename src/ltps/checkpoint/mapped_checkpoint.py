@@ -7,10 +7,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ltps.checkpoint.format import CorruptDataError, Manifest
+from ltps.checkpoint.legacy_layout import locate_legacy_rows
+from ltps.checkpoint.part_slices import INDEX, get_index_slots
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
 from ltps.tensors.model import ParameterSpec
-from ltps.tensors.shard_state import UPDATE_COUNTS, get_parameter_rows
+from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, get_parameter_rows
+from ltps.tensors.slots import SLOT_COUNT, SlotRows, compute_slot_ranks, compute_slots
 from ltps.tensors.state_file import map_tensors
 
 ColumnReaders = dict[str, Callable[[Ids], np.ndarray]]
@@ -23,26 +27,32 @@ class KeyedRows(NamedTuple):
     """They take indices into `ids`."""
 
 
+_Locator = Callable[[Ids], tuple[Ids, Ids]]
+"""Returns the part of each row, and its index in that part's tensors."""
+
+
 class MappedCheckpoint:
-    def __init__(self, layout: Layout, part_paths: Sequence[Path]) -> None:
-        self.layout = layout
+    """The maps keep the parts open, so a running job's retention cannot interrupt a reader."""
+
+    def __init__(self, manifest: Manifest, part_paths: Sequence[Path]) -> None:
+        self.layout = Layout(manifest.model, manifest.shard_count)
+        self._is_legacy = manifest.placements is None
         self._parts = [map_tensors(path) for path in part_paths]
+        names = dict.fromkeys(name for part in self._parts for name in part)
+        self._tensor_names = [name.rpartition(".") for name in names]
+        self._locators: dict[int, _Locator] = {}
 
     def open_parameter(self, parameter: ParameterSpec) -> ColumnReaders:
         """Return readers that take row indices within a dense parameter or a fixed table."""
         segment, global_rows = get_parameter_rows(self.layout, parameter)
-        return self._open_columns(
-            str(segment), lambda rows: self.layout.locate_rows(global_rows.start + rows)
-        )
+        if segment not in self._locators:
+            self._locators[segment] = self._create_locator(segment)
+        locate_rows = self._locators[segment]
+        return self._open_columns(str(segment), lambda rows: locate_rows(global_rows.start + rows))
 
     def open_keyed_rows(self, store_name: str) -> KeyedRows:
         arrays = self._get_arrays(f"{store_name}.{IDS}")
-        starts = np.cumsum([0, *map(len, arrays)])
-
-        def locate_rows(rows: Ids) -> tuple[Ids, Ids]:
-            shards = starts.searchsorted(rows, "right") - 1
-            return shards, rows - starts[shards]
-
+        locate_rows = functools.partial(_locate_positions, np.cumsum([0, *map(len, arrays)]))
         return KeyedRows(np.concatenate(arrays), self._open_columns(store_name, locate_rows))
 
     def read_update_count(self, table_name: str) -> int:
@@ -52,21 +62,69 @@ class MappedCheckpoint:
     def _get_arrays(self, name: str) -> list[np.ndarray]:
         return [part[name].get_array() for part in self._parts]
 
-    def _open_columns(
-        self, store_name: str, locate_rows: Callable[[Ids], tuple[Ids, Ids]]
-    ) -> ColumnReaders:
+    def _get_column(self, store_name: str, column: str) -> list[np.ndarray]:
+        """A shard lacks optimizer state that none of its updates has needed, which is then zero."""
+        name = f"{store_name}.{column}"
+        if all(name in part for part in self._parts):
+            return self._get_arrays(name)
+        array = next(part[name] for part in self._parts if name in part).get_array()
+        return [
+            part[name].get_array()
+            if name in part
+            else np.broadcast_to(array.dtype.type(0), (len(values), *array.shape[1:]))
+            for part, values in zip(
+                self._parts, self._get_arrays(f"{store_name}.{PARAMETERS}"), strict=True
+            )
+        ]
+
+    def _create_locator(self, segment: int) -> _Locator:
+        """A row's *position* is its index in the concatenation of all parts."""
+        if self._is_legacy:
+            return functools.partial(locate_legacy_rows, len(self._parts))
+        target, indexes = self.layout.segments[segment], self._get_arrays(f"{segment}.{INDEX}")
+        starts = np.cumsum([0, *(index[:, 1].sum() for index in indexes)])
+        if starts[-1] != target.row_count:
+            raise CorruptDataError(
+                f"the parts have {starts[-1]} rows of {target.name}, expected {target.row_count}"
+            )
+        ids_name = f"{segment}.{IDS}"
+        if not any(ids_name in part for part in self._parts):
+            slots, sizes = np.concatenate(indexes).T
+            slot_starts = np.zeros(SLOT_COUNT, np.min_scalar_type(target.row_count))
+            slot_starts[slots] = sizes.cumsum() - sizes
+            return lambda ids: _locate_positions(
+                starts, slot_starts[compute_slots(segment, ids)] + compute_slot_ranks(ids)
+            )
+        positions = np.empty(target.row_count, np.min_scalar_type(target.row_count))
+        for part, index, start in zip(self._parts, indexes, starts, strict=False):
+            if ids_name in part:
+                ids = part[ids_name].get_array()
+            else:
+                rows = SlotRows(segment, target.row_count, get_index_slots(index))
+                ids = rows.list_ids_by_slot(0, rows.count)
+            positions[ids] = start + np.arange(len(ids))
+        return lambda ids: _locate_positions(starts, positions[ids].astype(np.int64))
+
+    def _open_columns(self, store_name: str, locate_rows: _Locator) -> ColumnReaders:
         def read_rows(arrays: list[np.ndarray], rows: Ids) -> np.ndarray:
             shards, local_rows = locate_rows(rows)
             values = np.empty((len(rows), *arrays[0].shape[1:]), arrays[0].dtype)
-            for shard in np.flatnonzero(np.bincount(shards)):
-                indices = np.flatnonzero(shards == shard)
+            order, sizes = shards.astype(np.uint16).argsort(kind="stable"), np.bincount(shards)
+            stops = sizes.cumsum()
+            for shard in np.flatnonzero(sizes):
+                indices = order[stops[shard] - sizes[shard] : stops[shard]]
                 values[indices] = arrays[shard][local_rows[indices]]
             return values
 
         # Only the dense segment has an update count per row.
-        omitted = (IDS,) if store_name == str(DENSE_SEGMENT) else (IDS, UPDATE_COUNTS)
+        omitted = (IDS, INDEX) if store_name == str(DENSE_SEGMENT) else (IDS, INDEX, UPDATE_COUNTS)
         return {
-            column: functools.partial(read_rows, self._get_arrays(f"{store}.{column}"))
-            for store, _, column in (name.rpartition(".") for name in self._parts[0])
+            column: functools.partial(read_rows, self._get_column(store_name, column))
+            for store, _, column in self._tensor_names
             if store == store_name and column not in omitted
         }
+
+
+def _locate_positions(part_starts: Ids, positions: Ids) -> tuple[Ids, Ids]:
+    shards = part_starts.searchsorted(positions, "right") - 1
+    return shards, positions - part_starts[shards]

@@ -2,23 +2,33 @@
 
 A tensor is named "BLOCK.COLUMN". A block is the name of a store (`ShardState.stores`), optionally
 followed by "@" and a label. "BLOCK.ids" gives the global ids of the block's later tensors; without
-it they cover all local rows. A part has every row and column. A *patch*, which carries the changes
-of a live shard or a warm start, may have any of them, and may cover only a row's first values.
+it they cover all rows of the slots in "BLOCK.index", in the order of slots and then ids. A part has
+every row and column. A *patch*, which carries the changes of a live shard or a warm start, may have
+any of them, and may cover only a row's first values.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.checkpoint.format import FORMAT_VERSION, CorruptDataError
+from ltps.checkpoint.format import FORMAT_VERSION, LEGACY_FORMAT_VERSION, CorruptDataError
+from ltps.checkpoint.legacy_layout import list_legacy_ids, locate_legacy_rows
+from ltps.checkpoint.part_slices import CHECKSUMS, INDEX, get_index_slots
 from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.keyed_store import IDS, KeyedRowStore
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
+from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
+from ltps.tensors.layout import DENSE_SEGMENT, Ids
 from ltps.tensors.row_store import NO_ROWS
 from ltps.tensors.safetensors_header import Header, TensorEntry
-from ltps.tensors.shard_state import PARAMETERS, SLOT_NAMES, UPDATE_COUNTS, ShardState
+from ltps.tensors.shard_state import (
+    PARAMETERS,
+    SLOT_NAMES,
+    UPDATE_COUNTS,
+    ShardState,
+    get_store_segment,
+)
+from ltps.tensors.slots import SlotRows, compute_slots
 
 REMOVED_IDS = "removed_ids"
 MIN_LIVE_STEP = "min_live_step"
@@ -31,21 +41,32 @@ def get_part_metadata(shard: int, shard_count: int, is_patch: bool) -> dict[str,
 
 @dataclass
 class _Destination:
-    """The rows of a block that belong to one state."""
+    """Those of some consecutive rows of a block that belong to one state."""
 
     state: ShardState
     source_rows: Ids | None
     """Sorted; None for all of them."""
-    rows: Ids | None
-    """The rows in the state's store; None if they equal the block's."""
+    rows: Ids
+    """The rows in the state's store."""
 
-    def write_rows(self, store_name: str, column: str, window: slice, values: np.ndarray) -> None:
+    def select_window(self, window: slice) -> "_Destination":
+        if self.source_rows is None:
+            return _Destination(self.state, None, self.rows[window])
+        start, stop = self.source_rows.searchsorted((window.start, window.stop))
+        source_rows = self.source_rows[start:stop] - window.start
+        return _Destination(self.state, source_rows, self.rows[start:stop])
+
+    def write_rows(self, store_name: str, column: str, values: np.ndarray) -> None:
         if self.source_rows is not None:
-            start, stop = self.source_rows.searchsorted((window.start, window.stop))
-            values = values.take(self.source_rows[start:stop] - window.start, axis=0)
-            window = slice(start, stop)
-        rows = window if self.rows is None else self.rows[window]
-        self.state.stores[store_name].columns[column][rows, *map(slice, values.shape[1:])] = values
+            values = values.take(self.source_rows, axis=0)
+        target = self.state.stores[store_name].columns[column]
+        (target[:, : values.shape[1]] if values.ndim == 2 else target)[self.rows] = values
+
+
+@dataclass
+class _Block:
+    row_count: int
+    locate_window: Callable[[slice], list[_Destination]]
 
 
 class PartLoader:
@@ -55,15 +76,21 @@ class PartLoader:
         source_shard: int,
         source_shard_count: int,
         reader: PieceReader,
+        home: int | None,
     ) -> None:
+        self.fixed_row_count = 0
         self._states = states
         self._layout = states[0].layout
         self._source_shard = source_shard
-        self._source_layout = Layout(self._layout.model, source_shard_count)
+        self._source_shard_count = source_shard_count
         self._reader = reader
-        self._is_patch = False
-        self._blocks: dict[str, tuple[int, list[_Destination]]] = {}
-        """The row count and the destinations of the latest block."""
+        self._home = home
+        self._is_patch = self._is_legacy = False
+        self._blocks: dict[str, _Block] = {}
+        """The latest block."""
+        self._index = np.empty((0, 2), np.int32)
+        """The latest index."""
+        self._update_counts: dict[int, int] = {}
         self._inserted_rows: list[tuple[KeyedRowStore, Ids]] = []
 
     def load_part(self) -> None:
@@ -78,92 +105,130 @@ class PartLoader:
             for store, rows in reversed(self._inserted_rows):
                 store.remove_rows(rows)
             raise
+        # Counts differ between shards if one of them missed a step's gradients for the table.
+        for segment, count in self._update_counts.items():
+            for counts in (state.update_counts[segment] for state in self._states):
+                counts[:] = count if self._is_patch else max(count, counts[0])
 
     def _check_header(self, header: Header) -> None:
         self._is_patch = "kind" in header.metadata
-        shard_count = self._source_layout.shard_count
-        expected = get_part_metadata(self._source_shard, shard_count, self._is_patch)
+        self._is_legacy = header.metadata.get("version") == str(LEGACY_FORMAT_VERSION)
+        expected = get_part_metadata(self._source_shard, self._source_shard_count, self._is_patch)
+        expected |= {"version": str(LEGACY_FORMAT_VERSION)} if self._is_legacy else {}
         if header.metadata != expected:
             raise CorruptDataError(f"part has metadata {header.metadata}, expected {expected}")
         for store_name, store in () if self._is_patch else self._states[0].stores.items():
-            for column in store.columns.keys() - SLOT_NAMES:
+            columns = store.columns.keys() - SLOT_NAMES | (set() if self._is_legacy else {INDEX})
+            if not self._layout.segments[get_store_segment(store_name)].is_dynamic:
+                columns -= {IDS, LAST_STEPS}
+            for column in sorted(columns):
                 if (name := f"{store_name}.{column}") not in header.tensors:
                     raise CorruptDataError(f"part has no tensor {name!r}")
 
     def _load_tensor(self, name: str, entry: TensorEntry) -> None:
+        if name == CHECKSUMS:
+            self._reader.read_bytes(entry.size)
+            return
         block, _, column = name.rpartition(".")
         store_name = block.partition("@")[0]
         if (store := self._states[0].stores.get(store_name)) is None:
             raise CorruptDataError(f"part has an unexpected tensor {name!r}")
-        segment = int(store_name.partition(".")[0])
+        segment = get_store_segment(store_name)
         if column in SLOT_NAMES:
             for state in self._states:
                 state.allocate_slots(segment, SLOT_NAMES.index(column) + 1)
-        if column == IDS and (self._is_patch or column in store.columns):
-            ids = self._read_integers(name, entry)
-            self._blocks = {block: (len(ids), self._locate_ids(store_name, segment, ids))}
+        if column == INDEX:
+            self._index = self._read_array(name, entry, self._index[:0])
+        elif column == IDS:
+            ids = self._read_array(name, entry, NO_ROWS)
+            self._check_ids(segment, ids)
+            self._blocks = {block: self._locate_block(store_name, ids)}
         elif column in store.columns:
-            self._load_column(name, entry, store_name, segment)
+            self._load_column(name, entry, store_name)
         elif column == UPDATE_COUNTS and segment != DENSE_SEGMENT:
-            # Counts differ between shards if one of them missed a step's gradients for the table.
-            counts = self._read_integers(name, entry, 1)
-            for state in self._states:
-                if state.shard % self._source_layout.shard_count == self._source_shard:
-                    state.update_counts[segment][:] = counts
+            self._update_counts[segment] = int(self._read_array(name, entry, NO_ROWS, 1)[0])
         elif column == REMOVED_IDS and self._is_patch and isinstance(store, KeyedRowStore):
-            store.remove_ids(self._read_integers(name, entry))
+            store.remove_ids(self._read_array(name, entry, NO_ROWS))
         elif column == MIN_LIVE_STEP and self._is_patch and isinstance(store, KeyedRowStore):
-            store.min_live_step = int(self._read_integers(name, entry, 1)[0])
+            store.min_live_step = int(self._read_array(name, entry, NO_ROWS, 1)[0])
         else:
             raise CorruptDataError(f"part has an unexpected tensor {name!r}")
 
-    def _load_column(self, name: str, entry: TensorEntry, store_name: str, segment: int) -> None:
-        block, _, column = name.rpartition(".")
-        if block not in self._blocks:
-            self._blocks = {block: self._locate_local_rows(store_name, segment)}
-        row_count, destinations = self._blocks[block]
+    def _load_column(self, name: str, entry: TensorEntry, store_name: str) -> None:
+        block_name, _, column = name.rpartition(".")
+        if block_name not in self._blocks:
+            self._blocks = {block_name: self._locate_implicit_block(store_name)}
+        block = self._blocks[block_name]
         template = self._states[0].stores[store_name].columns[column][:0].copy()
         if self._is_patch and len(entry.shape) == template.ndim == 2:
             template = template[:, : entry.shape[1]]
-        for window, values in self._reader.read_rows(name, entry, row_count, template):
-            for destination in destinations:
-                destination.write_rows(store_name, column, window, values)
+        is_dynamic = self._layout.segments[get_store_segment(store_name)].is_dynamic
+        for window, values in self._reader.read_rows(name, entry, block.row_count, template):
+            for destination in block.locate_window(window):
+                destination.write_rows(store_name, column, values)
+                if column == PARAMETERS and not is_dynamic:
+                    self.fixed_row_count += len(destination.rows)
 
-    def _read_integers(self, name: str, entry: TensorEntry, count: int | None = None) -> Ids:
-        count = entry.size // NO_ROWS.itemsize if count is None else count
-        pieces = self._reader.read_rows(name, entry, count, NO_ROWS)
-        return np.concatenate([NO_ROWS, *(values for _, values in pieces)])
+    def _read_array(
+        self, name: str, entry: TensorEntry, template: np.ndarray, count: int | None = None
+    ) -> np.ndarray:
+        count = next(iter(entry.shape), 0) if count is None else count
+        pieces = self._reader.read_rows(name, entry, count, template)
+        return np.concatenate([template, *(values for _, values in pieces)])
 
-    def _locate_local_rows(self, store_name: str, segment: int) -> tuple[int, list[_Destination]]:
-        source = self._source_layout.segments[segment]
-        if self._source_layout.shard_count == self._layout.shard_count:
-            states = [state for state in self._states if state.shard == self._source_shard]
-            return source.local_row_count, [_Destination(state, None, None) for state in states]
-        local_rows = np.arange(source.local_row_count)
-        ids = self._source_layout.get_global_rows(self._source_shard, local_rows)
-        return len(ids), self._locate_ids(store_name, segment, ids[ids < source.row_count])
-
-    def _locate_ids(self, store_name: str, segment: int, ids: Ids) -> list[_Destination]:
-        shards, local_rows = self._layout.locate_rows(ids)
-        is_valid = self._source_layout.locate_rows(ids)[0] == self._source_shard
-        if not (target := self._layout.segments[segment]).is_dynamic:
-            is_valid &= (local_rows >= 0) & (local_rows < target.local_row_count)
+    def _check_ids(self, segment: int, ids: Ids) -> None:
+        target, is_valid = self._layout.segments[segment], np.ones(len(ids), np.bool_)
+        if self._is_legacy:
+            is_valid = locate_legacy_rows(self._source_shard_count, ids)[0] == self._source_shard
+        if not target.is_dynamic:
+            is_valid &= (ids >= 0) & (ids < target.row_count)
         if not is_valid.all():
             raise CorruptDataError(
                 f"id {ids[~is_valid][0]} of {target.name} is not on shard {self._source_shard}"
             )
-        destinations = []
+
+    def _locate_implicit_block(self, store_name: str) -> _Block:
+        """Return a block whose ids are not listed."""
+        segment, shard_count = get_store_segment(store_name), self._source_shard_count
+        row_count = self._layout.segments[segment].row_count
+        if self._is_legacy:
+            local_rows = np.arange(-(-row_count // shard_count))
+            ids = list_legacy_ids(self._source_shard, shard_count, local_rows)
+            block = self._locate_block(store_name, ids[ids < row_count])
+            return _Block(len(ids), block.locate_window)
+        rows = SlotRows(segment, row_count, get_index_slots(self._index))
+        if any(isinstance(state.stores[store_name], KeyedRowStore) for state in self._states):
+            return self._locate_block(store_name, rows.list_ids_by_slot(0, rows.count))
+
+        def locate_window(window: slice) -> list[_Destination]:
+            return self._locate_ids(store_name, rows.list_ids_by_slot(window.start, window.stop))
+
+        return _Block(rows.count, locate_window)
+
+    def _locate_block(self, store_name: str, ids: Ids) -> _Block:
+        destinations = self._locate_ids(store_name, ids)
+        return _Block(
+            len(ids), lambda window: [item.select_window(window) for item in destinations]
+        )
+
+    def _locate_ids(self, store_name: str, ids: Ids) -> list[_Destination]:
+        segment, slot_shards = get_store_segment(store_name), self._layout.default_shards
+        if self._home is not None and segment != DENSE_SEGMENT:
+            slot_shards = self._layout.slot_shards[self._home]
+        shards, destinations = slot_shards.take(compute_slots(segment, ids)), []
         for state in self._states:
             source_rows = np.flatnonzero(shards == state.shard)
+            own_ids = ids[source_rows]
             if isinstance(store := state.stores[store_name], KeyedRowStore):
-                rows = store.find_rows(ids[source_rows])
+                rows = store.find_rows(own_ids)
                 is_new = rows == ABSENT
-                rows[is_new] = new_rows = store.insert_ids(ids[source_rows[is_new]], -1)
+                rows[is_new] = new_rows = store.insert_ids(own_ids[is_new], -1)
                 self._inserted_rows.append((store, new_rows))
                 if PARAMETERS in store.columns:
                     state.reset_slots(segment, new_rows)
             else:
-                rows = local_rows[source_rows]
-            is_whole = len(source_rows) == len(ids) and target.is_dynamic
+                rows = state.default_rows[segment].find_rows(own_ids)
+            # The last row of a legacy block may be padding, which `ids` omit.
+            is_whole = len(own_ids) == len(ids) and not self._is_legacy
             destinations.append(_Destination(state, None if is_whole else source_rows, rows))
         return destinations

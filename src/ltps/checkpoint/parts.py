@@ -1,22 +1,24 @@
 """The content of checkpoint parts: one safetensors file per shard, and one for all workers."""
 
 import functools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
 
 from ltps.checkpoint.file_system import Buffer
-from ltps.checkpoint.format import CheckpointError, CorruptDataError
+from ltps.checkpoint.format import CheckpointError, CorruptDataError, PartPlacement
 from ltps.checkpoint.part_loader import MIN_LIVE_STEP, REMOVED_IDS, PartLoader, get_part_metadata
+from ltps.checkpoint.part_slices import INDEX, create_index, encode_checked_tensors
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, encode_tensors
 from ltps.exchange.assignment import WorkerState
-from ltps.tensors.keyed_store import IDS
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.keyed_store import IDS, LAST_STEPS
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import get_plain_name
 from ltps.tensors.safetensors_header import TensorEntry, create_entry, encode_header
 from ltps.tensors.shard_snapshot import ShardSnapshot
-from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, ShardState
+from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, ShardState, get_store_segment
+from ltps.tensors.slots import SlotRows, compute_slots
 
 Buffers = dict[str, tuple[TensorEntry, bytes]]
 
@@ -30,35 +32,78 @@ def encode_shard_part(snapshot: ShardSnapshot) -> Iterator[Buffer]:
 
     Equal states have equal parts, at any step or generation.
     """
-    changes = snapshot.changes
     tensors = {
         f"{segment}.{UPDATE_COUNTS}": LazyTensor.from_array(counts)
         for segment, counts in enumerate(snapshot.update_counts)
-        if segment != DENSE_SEGMENT or not changes
+        if segment != DENSE_SEGMENT
     }
-    for name, store in snapshot.stores.items():
-        rows = snapshot.list_rows(name)
-        if changes and name in snapshot.min_live_steps:
-            # Without the counts, NumPy uses a hash table, which is 50 times slower than its sort.
-            removed_ids = np.unique_counts(np.concatenate(changes[name].removed_ids)).values
-            tensors[f"{name}.{REMOVED_IDS}"] = LazyTensor.from_array(removed_ids)
-            min_live_step = np.array([snapshot.min_live_steps[name]])
-            tensors[f"{name}.{MIN_LIVE_STEP}"] = LazyTensor.from_array(min_live_step)
-        elif changes:
-            ids = snapshot.layout.get_global_rows(snapshot.shard, np.asarray(rows))
-            tensors[f"{name}.{IDS}"] = LazyTensor.from_array(ids)
-        for column, template in store.templates.items():
-            read_rows = functools.partial(store.read_rows, column)
-            if column == PARAMETERS:
-                read_rows = functools.partial(_read_finite_rows, snapshot, int(name))
-            tensors.setdefault(f"{name}.{column}", LazyTensor(template, rows, read_rows))
-    metadata = get_part_metadata(snapshot.shard, snapshot.layout.shard_count, bool(changes))
-    yield from encode_tensors(tensors, metadata)
+    for name in snapshot.stores:
+        store_tensors = _list_store_tensors(snapshot, name)
+        tensors |= {f"{name}.{column}": tensor for column, tensor in store_tensors.items()}
+    is_patch = bool(snapshot.changes)
+    metadata = get_part_metadata(snapshot.shard, snapshot.layout.shard_count, is_patch)
+    yield from (encode_tensors if is_patch else encode_checked_tensors)(tensors, metadata)
 
 
-def get_source_shards(old_shard_count: int, new_shard_count: int, shard: int) -> list[int]:
-    """Return the shards of a checkpoint whose parts `load_shard_part` needs to restore `shard`."""
-    return [shard] if old_shard_count == new_shard_count else list(range(old_shard_count))
+def _list_store_tensors(snapshot: ShardSnapshot, name: str) -> dict[str, LazyTensor]:
+    store, segment = snapshot.stores[name], get_store_segment(name)
+    rows, default_rows = snapshot.list_rows(name), snapshot.default_rows[segment]
+    tensors, is_keyed = {}, IDS in store.templates
+    readers: dict[str, Callable[[Ids], np.ndarray]] = {
+        column: functools.partial(store.read_rows, column)
+        for column in store.templates
+        if column != LAST_STEPS or snapshot.layout.segments[segment].is_dynamic
+    }
+    if PARAMETERS in readers:
+        readers[PARAMETERS] = functools.partial(_read_finite_rows, snapshot, segment)
+    if snapshot.changes and is_keyed:
+        # Without the counts, NumPy uses a hash table, which is 50 times slower than its sort.
+        removed_ids = np.unique_counts(np.concatenate(snapshot.changes[name].removed_ids)).values
+        tensors[REMOVED_IDS] = LazyTensor.from_array(removed_ids)
+        tensors[MIN_LIVE_STEP] = LazyTensor.from_array(np.array([snapshot.min_live_steps[name]]))
+    elif snapshot.changes:
+        tensors[IDS] = LazyTensor.from_array(default_rows.list_ids(np.asarray(rows)))
+    elif is_keyed:
+        slots = compute_slots(segment, store.read_rows(IDS, np.asarray(rows))).astype(np.uint16)
+        rows = np.asarray(rows)[slots.argsort(kind="stable")]
+        tensors[INDEX] = create_index(0, np.bincount(slots))
+    else:
+        tensors[INDEX] = create_index(default_rows.slots.start, default_rows.slot_sizes)
+        for column, read_rows in readers.items():
+            readers[column] = functools.partial(_read_by_position, default_rows, read_rows)
+    return tensors | {
+        column: LazyTensor(store.templates[column], rows, read_rows)
+        for column, read_rows in readers.items()
+    }
+
+
+def _read_by_position(
+    rows: SlotRows, read_rows: Callable[[Ids], np.ndarray], positions: Ids
+) -> np.ndarray:
+    """`positions` are consecutive."""
+    return read_rows(rows.find_rows(rows.list_ids_by_slot(positions[0], positions[-1] + 1)))
+
+
+def list_default_placements(layout: Layout, sites: Sequence[str]) -> list[PartPlacement]:
+    """Describe the parts of shards that hold their default rows."""
+    ranges = map(layout.get_default_slots, range(layout.shard_count))
+    return [
+        PartPlacement(sites[shard % layout.home_count], slots.start, slots.stop)
+        for shard, slots in enumerate(ranges)
+    ]
+
+
+def get_source_shards(
+    source_shard_count: int, placements: Sequence[PartPlacement] | None, slots: range
+) -> list[int]:
+    """Return the shards of a checkpoint whose parts may have rows of `slots`."""
+    if placements is None:
+        return list(range(source_shard_count))
+    return [
+        shard
+        for shard, placement in enumerate(placements)
+        if max(placement.slot_start, slots.start) < min(placement.slot_stop, slots.stop)
+    ]
 
 
 def load_shard_part(
@@ -66,15 +111,21 @@ def load_shard_part(
     source_shard: int,
     source_shard_count: int,
     pieces: Iterable[Buffer],
-) -> None:
-    """Copy the rows of one part or patch that belong to `states`, which share one layout.
+    home: int | None = None,
+) -> int:
+    """Copy the rows of one part, slice or patch that belong to `states`, which share one layout.
+
+    Rows go to their default homes, except those of tables if `home` is given, which requires
+    `enable_moves`. Returns how many rows of the dense segment and of fixed tables were copied.
 
     Consumes `pieces` to the end. After an exception, load the same part from another replica or
     discard `states`.
     """
     for state in states:
         state.clear_caches()
-    PartLoader(states, source_shard, source_shard_count, PieceReader(pieces)).load_part()
+    loader = PartLoader(states, source_shard, source_shard_count, PieceReader(pieces), home)
+    loader.load_part()
+    return loader.fixed_row_count
 
 
 def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:

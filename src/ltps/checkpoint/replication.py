@@ -13,7 +13,7 @@ from typing import Protocol
 
 import msgspec
 
-from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo
+from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, SlotSelection
 from ltps.checkpoint.store import AtomicWriter, CheckpointStore
 from ltps.link.interfaces import Executor, Message, Network, Peer, PeerId, Priority
 
@@ -34,8 +34,10 @@ class PartLocation(msgspec.Struct, frozen=True, array_like=True):
     checkpoint_id: CheckpointId
     part: str
     info: PartInfo | None
-    """None for initial values, which have no manifest."""
+    """None for initial values, which have no manifest, and for a slice."""
     replicas: list[Replica]
+    selection: SlotSelection | None = None
+    """Asks for a slice of the part, which its replica's server verifies."""
 
 
 class PartRangeRequest(Message, frozen=True):
@@ -44,6 +46,7 @@ class PartRangeRequest(Message, frozen=True):
     part: str
     store_id: str | None
     offset: int
+    selection: SlotSelection | None = None
 
 
 class PartRangeReply(Message, frozen=True):
@@ -253,6 +256,7 @@ class PartExchange:
                 location.part,
                 replica.store_id,
                 attempt.requested_size,
+                location.selection,
             )
             attempt.requested_size += RANGE_SIZE
             self._send(replica.peer.peer_id, request, Priority.CONTROL)

@@ -24,6 +24,7 @@ from ltps.checkpoint.format import (
     CheckpointId,
     CorruptDataError,
     Manifest,
+    PartDigest,
     PartInfo,
     decode_record,
     encode_record,
@@ -58,9 +59,12 @@ class AtomicWriter:
         self._file_system = file_system
         self._path = path
         self._temporary_path = path.with_name(f"{path.name}.{writer_id}{_TEMPORARY_SUFFIX}")
-        self._digest = hashlib.sha256()
-        self.size = 0
+        self._digest = PartDigest()
         self._file = file_system.create_file(self._temporary_path)
+
+    @property
+    def size(self) -> int:
+        return self._digest.size
 
     def append(self, data: Buffer) -> None:
         self.extend([data])
@@ -68,22 +72,21 @@ class AtomicWriter:
     def extend(self, pieces: Iterable[Buffer]) -> None:
         with self._abort_on_error():
             for piece in pieces:
-                self._digest.update(piece)
+                self._digest.add_piece(piece)
                 self._file.append(piece)
-                self.size += len(piece)
 
     def commit(self, expected_checksum: str | None = None) -> PartInfo:
-        checksum = self._digest.hexdigest()
+        info = self._digest.get_info()
         with self._abort_on_error():
-            if expected_checksum not in (None, checksum):
+            if expected_checksum not in (None, info.checksum):
                 raise CorruptDataError(
-                    f"{self._path}: checksum is {checksum}, expected {expected_checksum}"
+                    f"{self._path}: checksum is {info.checksum}, expected {expected_checksum}"
                 )
             self._file.sync()
             self._file.close()
             self._file_system.rename_file(self._temporary_path, self._path)
             self._file_system.sync_directory(self._path.parent)
-        return PartInfo(self.size, checksum)
+        return info
 
     def abort(self) -> None:
         """Remove the temporary file. Idempotent; has no effect after `commit`."""

@@ -9,7 +9,7 @@ from typing import Any, Literal
 import msgspec
 
 from ltps import __version__
-from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo
+from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo, PartPlacement
 from ltps.checkpoint.records import GenerationRecord, RunRecord, Slot
 from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
@@ -267,6 +267,8 @@ class RestoreShards(Message, frozen=True):
     source_shard_count: int | None
     """None if the parts are a worker's initial values."""
     locations: dict[str, PartLocation]
+    placements: list[PartPlacement] | None = None
+    """As in the checkpoint's manifest."""
 
 
 class PartLoaded(Message, frozen=True):

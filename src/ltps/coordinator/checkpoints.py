@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_part_names
+from ltps.checkpoint.parts import list_default_placements
 from ltps.checkpoint.score import Score
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
@@ -15,6 +16,7 @@ from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import ReplicaSet, list_replicas
 from ltps.logs.control_events import CheckpointDelayed, CheckpointSaved, CheckpointStarted
+from ltps.tensors.layout import Layout
 
 _MIN_LEAD_TICK_COUNT = 2
 _MAX_LEAD_TICK_COUNT = 64
@@ -397,6 +399,8 @@ class CheckpointScheduler:
             and not replicas.find_incomplete_parts()
             and not self._generation.may_hold_partial_batch()
         ):
+            config = self._cluster.config
+            layout = Layout.from_config(self._cluster.model, config)
             pending.manifest = Manifest(
                 checkpoint_id=checkpoint_id,
                 model=self._cluster.model,
@@ -408,6 +412,7 @@ class CheckpointScheduler:
                 is_final=pending.announcement.is_final,
                 parent=self._catalog.run.parent,
                 metrics=score.metrics if (score := pending.announcement.score) else None,
+                placements=list_default_placements(layout, config.cluster.sites),
             )
             if pending.lacks_batches:
                 self.export_manifests[checkpoint_id.step] = pending.manifest

@@ -38,6 +38,7 @@ from ltps.link.frames import TRAILER_SIZE
 from ltps.logs.control_events import GenerationStarted
 from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import ModelSpec, describe_model_difference
+from ltps.tensors.slots import divide_slots
 
 # How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
 _SERVER_RESTART_TIMEOUT_COUNT = 0.8
@@ -215,13 +216,16 @@ class RecoveryAttempt:
             sources.sort(key=lambda replica: replica.peer.peer_id not in usable_ids)
             return PartLocation(manifest.checkpoint_id, part, manifest.parts[part], sources)
 
-        source_count = manifest.shard_count if manifest else shard_count
+        def list_sources(shard: int) -> list[int]:
+            if manifest is None:
+                return [shard]
+            slots = divide_slots(shard, shard_count)
+            return get_source_shards(manifest.shard_count, manifest.placements, slots)
+
         for member in self._restoring:
             shards = [shard for shard, host in enumerate(self._shard_servers) if host is member]
             parts = [WORKERS_PART] + [
-                get_shard_part_name(source)
-                for shard in shards
-                for source in get_source_shards(source_count, shard_count, shard)
+                get_shard_part_name(source) for shard in shards for source in list_sources(shard)
             ]
             request = messages.RestoreShards(
                 generation=self._record.generation,
@@ -231,6 +235,7 @@ class RecoveryAttempt:
                 source_shard_count=manifest.shard_count if manifest else None,
                 locations={part: locate_part(part, member) for part in parts}
                 | self.warm_start.locate_patches(parts),
+                placements=manifest.placements if manifest else None,
             )
             self._cluster.membership.send_message(member, request)
 

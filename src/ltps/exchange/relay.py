@@ -159,7 +159,7 @@ class RelayNode:
             self._identity = Peer(peer_id, self._address, "relay", index, node_context.site)
             node_context.network.set_identity(self._identity)
             node_context.events.set_node_name(self._identity.name)
-        layout = Layout(message.model, node_context.config.cluster.shard_count)
+        layout = Layout.from_config(message.model, node_context.config)
         self._context = context = DataContext(node_context, self._identity, assignment, layout)
         self._initial_workers = assignment.initial_workers
         self._confirmed_workers = set(assignment.initial_workers)

@@ -87,7 +87,8 @@ class Shard:
         self.service = Service(context, shard, "shard", self.version, self._dense, self)
         self._hyperparameters = [group.options for group in context.layout.model.groups]
         self._dense.versions[shard] = self.version
-        self._dense.values[:] = state.parameters[DENSE_SEGMENT]
+        dense_values = state.parameters[DENSE_SEGMENT]
+        self._dense.values[: len(dense_values)] = dense_values
         self._clipping = frozen.clipping if frozen else ClippingHistory()
         self._correction: SegmentRows = {}
         """The negated estimate of the previous step."""

@@ -85,7 +85,7 @@ class _DryRunClient(WorkerClient):
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
-        self._layout = Layout(model, self.config.cluster.shard_count)
+        self._layout = Layout.from_config(model, self.config)
         self._dense = np.zeros(
             (self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32
         )

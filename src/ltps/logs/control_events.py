@@ -98,7 +98,8 @@ class ShardRestored(Event, tag="shard_restored"):
     shard_count: int
     step: int
     checksum: str | None
-    """Of the restored state, comparable with PartStored; None for initial values."""
+    """Of the restored state, comparable with PartStored. None for initial values, and if the
+    same number of shards has saved the rows in other parts, as in formats 1 and 2."""
 
 
 class PartStored(Event, tag="part_stored"):

@@ -3,13 +3,19 @@
 from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from typing import NamedTuple
+
+import msgspec
 
 from ltps.checkpoint.format import (
     WORKERS_PART,
     CheckpointError,
+    CorruptDataError,
+    SlotSelection,
     compute_checksum,
     get_shard_part_name,
 )
+from ltps.checkpoint.part_slices import open_slice
 from ltps.checkpoint.parts import (
     decode_workers_part,
     encode_shard_part,
@@ -30,6 +36,14 @@ from ltps.tensors.layout import Layout
 from ltps.tensors.shard_state import ShardState
 
 
+class _Load(NamedTuple):
+    location: PartLocation
+    source: int | None
+    """The shard that wrote the part; None for the workers' part."""
+    shards: list[int]
+    """The hosted shards that take rows from it."""
+
+
 class ShardRestore:
     """Downloads, verifies and loads one part at a time, so it needs memory for only one."""
 
@@ -41,7 +55,7 @@ class ShardRestore:
         send_to_leader: Callable[[Message], None],
     ) -> None:
         self.request = request
-        self.layout = Layout(request.model, context.config.cluster.shard_count)
+        self.layout = Layout.from_config(request.model, context.config)
         self.states: dict[int, ShardState] = {}
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context
@@ -49,37 +63,60 @@ class ShardRestore:
         self._send_to_leader = send_to_leader
         self._is_cancelled = False
         self._download: Download | None = None
-        self._targets: dict[int, list[int]] = {}
-        """The hosted shards that take rows from each source shard."""
-        source_count = request.source_shard_count or self.layout.shard_count
+        self._fixed_row_count = 0
+        self._loads: deque[_Load] = deque()
+        workers_loads = (
+            [_Load(request.locations[WORKERS_PART], None, [])] if 0 in request.shards else []
+        )
+        for load in workers_loads + self._list_shard_loads():
+            self._loads.append(load)
+            if patch_location := request.locations.get(get_patch_name(load.location.part)):
+                self._loads.append(load._replace(location=patch_location))
+
+    def _list_shard_loads(self) -> list[_Load]:
+        request, source_count = self.request, self.request.source_shard_count
+
+        def create_load(source: int, shards: list[int]) -> _Load:
+            return _Load(request.locations[get_shard_part_name(source)], source, shards)
+
+        if source_count is None or not request.shards:
+            return [create_load(shard, [shard]) for shard in request.shards]
+        if request.placements is None:
+            # Every server reads every part, and different starting points spread the load.
+            sources = range(request.shards[0], request.shards[0] + source_count)
+            return [create_load(source % source_count, request.shards) for source in sources]
+        loads = []
         for shard in request.shards:
-            for source in get_source_shards(source_count, self.layout.shard_count, shard):
-                self._targets.setdefault(source, []).append(shard)
-        sources: deque[int | None] = deque(self._targets)  # None stands for the workers' part.
-        # When every server reads every part, different starting points spread the load.
-        sources.rotate(-min(request.shards, default=0))
-        if 0 in request.shards:
-            sources.appendleft(None)
-        self._parts: deque[tuple[int | None, PartLocation]] = deque()
-        for source_shard in sources:
-            part = WORKERS_PART if source_shard is None else get_shard_part_name(source_shard)
-            self._parts.append((source_shard, request.locations[part]))
-            if patch_location := request.locations.get(get_patch_name(part)):
-                self._parts.append((source_shard, patch_location))
+            slots = self.layout.get_default_slots(shard)
+            for source in get_source_shards(source_count, request.placements, slots):
+                location = (load := create_load(source, [shard])).location
+                if location.info and not self._has_own_part(shard):
+                    selection = SlotSelection(location.info, slots.start, slots.stop)
+                    location = msgspec.structs.replace(location, info=None, selection=selection)
+                loads.append(load._replace(location=location))
+        return loads
+
+    def _has_own_part(self, shard: int) -> bool:
+        """Return whether the checkpoint's part of `shard` has exactly the rows that it needs."""
+        placements, slots = self.request.placements or [], self.layout.get_default_slots(shard)
+        return (
+            get_source_shards(len(placements), placements, slots) == [shard]
+            and range(placements[shard].slot_start, placements[shard].slot_stop) == slots
+        )
 
     def load_next_part(self) -> None:
-        if not self._parts:
+        if not self._loads:
             self._run_in_background(self._finish_states, lambda _: self._report_result(None))
             return
-        source, location = self._parts.popleft()
+        load = self._loads.popleft()
 
         def finish_local_read(is_loaded: bool) -> None:
             if is_loaded:
                 self._finish_part()
             else:
-                self._download_part(source, location)
+                self._download_part(load)
 
-        self._run_in_background(lambda: self._load_local_part(source, location), finish_local_read)
+        self._run_in_background(lambda: self._load_local_part(load), finish_local_read)
 
     def cancel(self) -> None:
         self._is_cancelled = True
@@ -88,19 +125,24 @@ class ShardRestore:
         # The download's callback refers to this object, which would keep the states alive.
         self._download = None
 
-    def _load_local_part(self, source: int | None, location: PartLocation) -> bool:
+    def _load_local_part(self, load: _Load) -> bool:
         """Stream the part from a local store. A bad replica is left for the download to report."""
+        location = load.location
+        key, part = location.checkpoint_id, location.part
         store = self._stores.find_store(location.replicas[0].store_id)
-        if store is None or location.info is None:
-            return False
         try:
-            pieces = store.read_part(location.checkpoint_id, location.part, location.info)
-            self._decode_part(source, location.part, pieces)
+            if store and location.selection:
+                pieces = open_slice(store, key, part, location.selection).iterate_pieces()
+            elif store and location.info:
+                pieces = store.read_part(key, part, location.info)
+            else:
+                return False
+            self._decode_part(load, pieces)
         except STORAGE_ERRORS:
             return False
         return True
 
-    def _download_part(self, source: int | None, location: PartLocation) -> None:
+    def _download_part(self, load: _Load) -> None:
         sink = MemorySink()
 
         def load_part(error: str | None) -> None:
@@ -108,11 +150,11 @@ class ShardRestore:
                 self._report_result(error)
             else:
                 self._run_in_background(
-                    lambda: self._decode_part(source, location.part, sink.take_pieces()),
+                    lambda: self._decode_part(load, sink.take_pieces()),
                     lambda _: self._finish_part(),
                 )
 
-        self._download = Download(location, sink, load_part)
+        self._download = Download(load.location, sink, load_part)
         self._stores.exchange.start_download(self._download)
 
     def _finish_part(self) -> None:
@@ -138,8 +180,8 @@ class ShardRestore:
 
         self._context.executor.submit(function, handle_result)
 
-    def _decode_part(self, source: int | None, part: str, pieces: Iterable[bytes]) -> None:
-        events = self._context.events
+    def _decode_part(self, load: _Load, pieces: Iterable[bytes]) -> None:
+        events, source, part = self._context.events, load.source, load.location.part
         if part == get_patch_name(WORKERS_PART):
             self.worker_states, message = merge_buffers(self.worker_states, b"".join(pieces))
             events.emit(ModelNotice(message))
@@ -155,17 +197,27 @@ class ShardRestore:
                 self.layout, source, seed, b"".join(pieces), events, is_warm_start
             )
         else:
-            for shard in self._targets[source]:
-                if shard not in self.states:
-                    self.states[shard] = ShardState(self.layout, shard, events)
-            states = [self.states[shard] for shard in self._targets[source]]
-            load_shard_part(states, source, self.request.source_shard_count, pieces)
+            states, source_count = self._get_states(load.shards), self.request.source_shard_count
+            self._fixed_row_count += load_shard_part(states, source, source_count, pieces)
+
+    def _get_states(self, shards: list[int]) -> list[ShardState]:
+        for shard in shards:
+            if shard not in self.states:
+                self.states[shard] = ShardState(self.layout, shard, self._context.events)
+        return [self.states[shard] for shard in shards]
 
     def _finish_states(self) -> None:
-        request = self.request
-        for shard, state in self.states.items():
-            checksum = None
-            if request.source_shard_count is not None:
+        request, states = self.request, self._get_states(self.request.shards)
+        expected_count = sum(rows.count for state in states for rows in state.default_rows)
+        if request.source_shard_count is not None and self._fixed_row_count != expected_count:
+            raise CorruptDataError(
+                f"the checkpoint has {self._fixed_row_count} rows of the shards {request.shards}, "
+                f"expected {expected_count}"
+            )
+        for state in states:
+            shard, checksum = state.shard, None
+            is_resharded = request.source_shard_count not in (None, self.layout.shard_count)
+            if is_resharded or self._has_own_part(shard):
                 checksum = compute_checksum(encode_shard_part(state.take_snapshot()))
             state.apply_table_limits(request.step)
             self._context.events.emit(

@@ -8,7 +8,8 @@ from concurrent.futures import Future
 import msgspec
 
 from ltps.checkpoint.file_system import Buffer, LocalFileSystem
-from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, compute_checksum
+from ltps.checkpoint.format import CheckpointError, CheckpointId, PartDigest, PartInfo
+from ltps.checkpoint.part_slices import PartSlice, open_slice
 from ltps.checkpoint.parts import NonFiniteStateError
 from ltps.checkpoint.records import GenerationRecord, decode_grant_data
 from ltps.checkpoint.replication import (
@@ -36,6 +37,7 @@ from ltps.logs.table_events import ModelNotice
 from ltps.server.store_witness import StoreWitness
 
 _MAX_REPORTED_MANIFEST_COUNT = 4
+_MAX_OPEN_SLICE_COUNT = 64
 
 
 class _CountingExecutor:
@@ -88,6 +90,9 @@ class StoreService:
         self._deferred_updates: dict[str, messages.UpdateStores] = {}
         """By store id: the grant of a tentative run, which is held only in memory."""
         self._copies: dict[tuple[CheckpointId, str, str], Download] = {}
+        self._open_slice: Callable[..., PartSlice] = functools.lru_cache(_MAX_OPEN_SLICE_COUNT)(
+            open_slice
+        )
         self._created_byte_count = 0
         self.last_reports: list[messages.StoreReport] | None = None
         """Complete reports, at least as new as any that a leader has received."""
@@ -163,7 +168,7 @@ class StoreService:
             for piece in encode():
                 data += piece
             self._unwritten_parts[part] = (checkpoint_id, data)
-            info = PartInfo(len(data), compute_checksum([memoryview(data)]))
+            info = PartDigest([memoryview(data)]).get_info()
             return messages.PartCreated(checkpoint_id, part, info, None)
 
         def write_part() -> messages.PartCreated:
@@ -293,6 +298,9 @@ class StoreService:
         checkpoint_id, part = request.checkpoint_id, request.part
         is_best = (request.store_id, checkpoint_id) == (COLLECTED_STORE_ID, self._best_id)
         if store := self._best_copy if is_best else self.find_store(request.store_id):
+            if request.selection:
+                part_slice = self._open_slice(store, checkpoint_id, part, request.selection)
+                return part_slice.size, part_slice.read_range(request.offset, RANGE_SIZE)
             data = store.read_part_range(checkpoint_id, part, request.offset, RANGE_SIZE)
             return store.get_part_size(checkpoint_id, part), data
         unwritten = self._unwritten_parts.get(part)

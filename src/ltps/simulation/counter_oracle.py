@@ -50,7 +50,8 @@ class CounterOracle:
         """The discarded rows that their events only count, by shard and step."""
 
     def record_push(self, batch: Batch, cells: list[Cell]) -> None:
-        shards, _ = self._layout.locate_rows(np.array([row for _, row, _ in cells]))
+        segments, rows, _ = np.array(cells, np.int64).reshape(-1, 3).T
+        shards = self._layout.locate_rows(segments, rows)
         for shard, cell in zip(shards.tolist(), cells, strict=True):
             is_explained = cell[0] == DENSE_SEGMENT  # Discard events list no dense rows.
             self._pending.setdefault((shard, batch.step), {})[cell] = _Increment(
@@ -64,7 +65,7 @@ class CounterOracle:
         if discard.shard is not None:
             self._record_shard_discard(discard, discard.shard, rows.tolist())
         elif discard.reason != "non_finite":
-            shards, _ = self._layout.locate_rows(rows)
+            shards = self._layout.locate_rows(ROW_COUNTER_SEGMENT, rows)
             for shard in range(self._layout.shard_count):
                 self._record_shard_discard(discard, shard, rows[shards == shard].tolist())
 
@@ -101,7 +102,7 @@ class CounterOracle:
                 self._estimates[state.shard] = corrected * closed.estimate_ratio
                 self._counts["estimates"] += bool(closed.estimate_ratio)
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
-            rows = self._layout.get_global_rows(state.shard, local_rows)
+            rows = state.default_rows[segment].list_ids(local_rows)
             first_row = self._first_dense_row if segment == DENSE_SEGMENT else 0
             cells = np.column_stack([local_rows, rows, columns])[rows >= first_row]
             for local_row, row, column in cells.tolist():

@@ -16,8 +16,8 @@ class ValueHistory:
     def __init__(self, layout: Layout, segment: int, row_count: int, has_deltas: bool) -> None:
         """Track the first `row_count` rows of `segment`."""
         self._segment = segment
-        local_rows = np.arange(layout.segments[segment].local_row_count)
-        shard_rows = (layout.get_global_rows(i, local_rows) for i in range(layout.shard_count))
+        shards = range(layout.shard_count)
+        shard_rows = (layout.get_default_rows(segment, shard).list_ids() for shard in shards)
         self._shard_rows = [rows[rows < row_count] for rows in shard_rows]
         row_width = layout.segments[segment].row_width
         self._block_starts = np.arange(0, row_width, layout.segments[segment].block_width)

@@ -81,7 +81,7 @@ class CountingWorkload:
             ),
             (GroupSpec("sgd", {"lr": 1.0}), dense_group, table_group),
         )
-        self.layout = Layout(self.model, config.cluster.shard_count)
+        self.layout = Layout.from_config(self.model, config)
         self.hyperparameters = [group.options for group in self.model.groups]
         weights = _draw_rows(np.random.default_rng(0), options.weight_row_count, DENSE_WIDTH)
         self.initial_values = {"weights": weights}

@@ -3,8 +3,8 @@
 import numba
 import numpy as np
 
+from ltps.tensors.hashing import generate_bits
 from ltps.tensors.layout import Ids
-from ltps.tensors.row_kernels import generate_bits
 
 ABSENT = -1
 

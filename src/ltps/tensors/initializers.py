@@ -8,10 +8,11 @@ import numpy as np
 import safetensors.numpy
 
 from ltps.logs.base import EventSink
+from ltps.tensors.hashing import generate_bits
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Initializer, ParameterSpec, get_sibling_name
-from ltps.tensors.row_kernels import derive_key, generate_bits
+from ltps.tensors.row_kernels import derive_key
 from ltps.tensors.shard_state import PARAMETERS, ShardState, get_local_rows, get_parameter_rows
 from ltps.tensors.state_file import InitialStateError
 
@@ -109,12 +110,13 @@ def _iterate_windows(
 ) -> Iterator[tuple[slice, Ids]]:
     """Yield slices of the parameter's local rows, with their row indices within the parameter."""
     segment, global_rows = get_parameter_rows(layout, parameter)
-    _, local_rows = get_local_rows(layout, shard, parameter)
+    shard_rows = layout.get_default_rows(segment, shard)
+    local_rows = shard_rows.get_local_range(global_rows)
     length = 1 + _WINDOW_VALUE_COUNT // (layout.segments[segment].row_width * layout.shard_count)
     for start in range(0, len(local_rows), length):
         window = slice(start, start + length)
         indices = np.arange(local_rows[window].start, local_rows[window].stop)
-        yield window, layout.get_global_rows(shard, indices) - global_rows.start
+        yield window, shard_rows.list_ids(indices) - global_rows.start
 
 
 @numba.njit(

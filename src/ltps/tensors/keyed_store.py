@@ -14,10 +14,10 @@ import numba
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from ltps.tensors.hashing import READ_ONLY_IDS
 from ltps.tensors.id_probe import ABSENT, find_slot, get_home_slot
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory_limit import read_memory_limit
-from ltps.tensors.row_kernels import READ_ONLY_IDS
 from ltps.tensors.row_store import NO_ROWS, RowStore
 
 IDS = "ids"

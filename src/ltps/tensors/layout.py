@@ -3,20 +3,27 @@
 A model is a list of segments, each a matrix of rows. Segment 0 holds all dense parameters,
 flattened, each padded to whole rows of DENSE_WIDTH values. Every table is one further segment.
 
-Row r of a segment is local row `r // shard_count` of its shard. Each run of `shard_count`
-consecutive rows is spread over all shards, rotated by a hash of the local row, so shards have
-equal sizes and strided ids do not collect on one shard.
+A row hashes to a *slot* (`slots.py`), whatever the cluster's shape. Shard s belongs to *home*
+`s % home_count`, and the shards of each home divide all slots into contiguous ranges, so a row has
+one shard in each home. The one in the row's home owns it. By default, all shards together divide
+the slots into equal contiguous ranges; each lies within that shard's range in its home.
 
 A block is the unit of transfer: a row, or an equal slice of a row wider than MAX_BLOCK_WIDTH.
 """
 
+import functools
 import math
 from dataclasses import dataclass
+from typing import TYPE_CHECKING, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ltps.tensors.model import ModelSpec
+from ltps.tensors.slots import SLOT_COUNT, SlotRows, compute_slots, divide_slots
+
+if TYPE_CHECKING:
+    from ltps.config.schema import JobConfig
 
 DENSE_SEGMENT = 0
 DENSE_WIDTH = 64
@@ -31,10 +38,8 @@ class Segment:
     name: str
     row_count: int
     row_width: int
-    local_row_count: int
-    """Rows per shard. On some shards the last local row is padding."""
     is_dynamic: bool = False
-    """The table is keyed by any int64. Its `row_count` and `local_row_count` are 0."""
+    """The table is keyed by any int64. Its `row_count` is 0."""
 
     @property
     def blocks_per_row(self) -> int:
@@ -46,9 +51,12 @@ class Segment:
 
 
 class Layout:
-    def __init__(self, model: ModelSpec, shard_count: int) -> None:
+    def __init__(self, model: ModelSpec, shard_count: int, home_count: int = 1) -> None:
+        if not 1 <= home_count <= shard_count:
+            raise ValueError(f"home_count={home_count} is not between 1 and {shard_count=}")
         self.model = model
         self.shard_count = shard_count
+        self.home_count = home_count
         self.dense_rows: dict[str, range] = {}
         """Each dense parameter's rows in segment 0."""
         row_count = 0
@@ -60,25 +68,66 @@ class Layout:
         tables = [parameter for parameter in model.parameters if parameter.is_table]
         shapes = [("(dense)", row_count, DENSE_WIDTH, False)]
         shapes += [(item.name, item.shape[0], item.shape[1], bool(item.dynamic)) for item in tables]
-        self.segments = [
-            Segment(name, rows, width, -(-rows // shard_count), is_dynamic)
-            for name, rows, width, is_dynamic in shapes
-        ]
+        self.segments = [Segment(*fields) for fields in shapes]
         self.table_segments = {table.name: index for index, table in enumerate(tables, 1)}
 
-    def locate_rows(self, rows: Ids) -> tuple[Ids, Ids]:
-        """Return the shard and the local row of each of `rows`, which may be any int64."""
-        count = self.shard_count  # NumPy vectorizes the division by a scalar, but not `%`.
-        local_rows = rows // count
-        offsets = rows - local_rows * count + _hash_rows(local_rows)
-        return offsets - offsets // count * count, local_rows
+    @classmethod
+    def from_config(cls, model: ModelSpec, config: "JobConfig") -> Self:
+        """Home h stands for `cluster.sites[h]`."""
+        cluster = config.cluster
+        return cls(model, cluster.shard_count, min(len(cluster.sites), cluster.shard_count))
 
-    def get_global_rows(self, shard: int, local_rows: Ids) -> Ids:
-        """Invert `locate_rows`. A result at or above the segment's row_count is padding."""
-        return local_rows * self.shard_count + (shard - _hash_rows(local_rows)) % self.shard_count
+    @functools.cached_property
+    def slot_shards(self) -> Ids:
+        """By home and slot."""
+        homes = np.arange(self.home_count)[:, None]
+        shard_counts = -((homes - self.shard_count) // self.home_count)
+        return np.arange(SLOT_COUNT) * shard_counts // SLOT_COUNT * self.home_count + homes
 
+    def get_home_slots(self, shard: int) -> range:
+        """Return the slots that `shard` has in its home."""
+        index, home = divmod(shard, self.home_count)
+        return divide_slots(index, len(range(home, self.shard_count, self.home_count)))
 
-def _hash_rows(local_rows: Ids) -> Ids:
-    """Fibonacci hashing. Checkpoints depend on this function."""
-    product = local_rows.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-    return (product >> np.uint64(33)).astype(np.int64)
+    def get_default_slots(self, shard: int) -> range:
+        """Return those of `get_home_slots(shard)` whose default home is the shard's."""
+        return divide_slots(shard, self.shard_count)
+
+    def get_default_rows(self, segment: int, shard: int) -> SlotRows:
+        """Return the rows of `get_default_slots(shard)`; a dynamic table has none."""
+        return SlotRows(segment, self.segments[segment].row_count, self.get_default_slots(shard))
+
+    def compute_slots(self, segment: int | Ids, ids: Ids) -> Ids:
+        """`ids` may be any int64, and `segment` may have one entry per id."""
+        return compute_slots(segment, ids)
+
+    def compute_default_homes(self, segment: int | Ids, ids: Ids) -> Ids:
+        return self.default_homes.take(compute_slots(segment, ids))
+
+    def locate_rows(self, segment: int | Ids, ids: Ids) -> Ids:
+        """Return the shard of each row in its default home."""
+        return self.default_shards.take(compute_slots(segment, ids))
+
+    @functools.cached_property
+    def default_shards(self) -> Ids:
+        """By slot."""
+        return np.arange(SLOT_COUNT) * self.shard_count // SLOT_COUNT
+
+    @functools.cached_property
+    def default_homes(self) -> Ids:
+        """By slot."""
+        return self.default_shards % self.home_count
+
+    @functools.cached_property
+    def dense_local_rows(self) -> NDArray[np.int32]:
+        """By id, each dense row's index on its shard."""
+        local_rows = np.empty(self.segments[DENSE_SEGMENT].row_count, np.int32)
+        for shard in range(self.shard_count):
+            rows = self.get_default_rows(DENSE_SEGMENT, shard)
+            local_rows[rows.list_ids()] = np.arange(rows.count)
+        return local_rows
+
+    @functools.cached_property
+    def max_dense_row_count(self) -> int:
+        """Of any shard."""
+        return int(self.dense_local_rows.max(initial=0)) + 1

@@ -1,4 +1,4 @@
-"""Numba kernels that locate the rows of fixed tables and generate those of dynamic tables."""
+"""Numba kernels that generate the rows of dynamic tables."""
 
 import functools
 import hashlib
@@ -6,25 +6,13 @@ import statistics
 
 import numba
 import numpy as np
-from numba import float32, int64, uint64
+from numba import float32, uint64
 
+from ltps.tensors.hashing import READ_ONLY_IDS, generate_bits
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Initializer
 
-READ_ONLY_IDS = numba.types.Array(int64, 1, "A", readonly=True)
-
 _QUANTILE_COUNT = 1 << 16
-
-
-@numba.njit(int64[::1](READ_ONLY_IDS, int64, int64), cache=True, nogil=True, error_model="numpy")
-def compute_local_rows(ids: Ids, row_count: int, shard_count: int) -> Ids:
-    """`Layout.locate_rows(ids)[1]`. Raises IndexError unless 0 <= id < `row_count`."""
-    local_rows = np.empty(len(ids), np.int64)
-    for i in range(len(ids)):
-        if not 0 <= ids[i] < row_count:
-            raise IndexError("a row id is negative or not below the segment's row_count")
-        local_rows[i] = np.uint64(ids[i]) // np.uint64(shard_count)
-    return local_rows
 
 
 def generate_dynamic_rows(initializer: Initializer, seed: int, ids: Ids, width: int) -> Values:
@@ -54,15 +42,6 @@ def read_dynamic_rows(
 
 def derive_key(text: str) -> np.uint64:
     return np.uint64(int.from_bytes(hashlib.sha256(text.encode()).digest()[:8], "little"))
-
-
-@numba.njit(inline="always")
-def generate_bits(key: np.uint64, index: int) -> np.uint64:
-    """Return output `index` of the SplitMix64 generator with seed `key`."""
-    bits = key + np.uint64(index) * np.uint64(0x9E3779B97F4A7C15)
-    bits = (bits ^ (bits >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    bits = (bits ^ (bits >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return bits ^ (bits >> np.uint64(31))
 
 
 @functools.cache

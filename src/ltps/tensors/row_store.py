@@ -76,33 +76,37 @@ class StoreSnapshot:
         self.templates = {name: column[:0].copy() for name, column in store.columns.items()}
         """An empty array with the dtype and row shape of each column."""
         self._store = store
-        self._is_preserved = np.zeros(store.row_count, np.bool_)
-        self._preserved: list[tuple[Ids, dict[str, np.ndarray]]] = []
-        self._sort_orders: dict[int, Ids] = {}
+        self._copy_numbers = np.zeros(store.row_count, np.uint32)
+        """By row: 1 + its index among all preserved rows, or 0."""
+        self._copies: list[dict[str, np.ndarray]] = []
+        self._first_numbers = [1]
+        """Of each of `_copies`, and of the next."""
         store.snapshots.add(self)
 
     def preserve_rows(self, rows: Ids) -> None:
         rows = rows[rows < self.row_count]
-        rows = rows[~self._is_preserved[rows]]
+        rows = rows[self._copy_numbers[rows] == 0]
         if len(rows):
-            self._is_preserved[rows] = True
-            columns = self._store.columns
-            copies = {name: columns[name].take(rows, axis=0) for name in self.templates}
-            self._preserved.append((rows, copies))
+            columns, number = self._store.columns, self._first_numbers[-1]
+            self._copies.append({name: columns[name].take(rows, axis=0) for name in self.templates})
+            self._first_numbers.append(number + len(rows))
+            self._copy_numbers[rows] = np.arange(number, number + len(rows))
 
     def read_rows(self, name: str, rows: Ids) -> np.ndarray:
-        """Return `rows` (sorted, not empty) of a column, as of the snapshot."""
+        """Return `rows` of a column, as of the snapshot."""
         # The live rows are copied first: any row that changed during the copy is then preserved.
         values = self._store.copy_rows(name, rows)
-        for index, (preserved_rows, copies) in enumerate(list(self._preserved)):
-            if (order := self._sort_orders.get(index)) is None:
-                order = self._sort_orders[index] = preserved_rows.argsort()
-            start, stop = preserved_rows.searchsorted((rows[0], rows[-1] + 1), sorter=order)
-            if start < stop:
-                sources = order[start:stop]
-                targets = rows.searchsorted(preserved_rows[sources])
-                is_selected = rows[targets] == preserved_rows[sources]
-                values[targets[is_selected]] = copies[name][sources[is_selected]]
+        if not self._copies:
+            return values
+        numbers = self._copy_numbers.take(rows)
+        targets = np.flatnonzero(numbers)
+        targets = targets[numbers[targets].argsort()]
+        numbers, first_numbers = numbers[targets], list(self._first_numbers)
+        bounds = numbers.searchsorted(first_numbers)
+        for index in np.flatnonzero(np.diff(bounds)).tolist():
+            window = slice(bounds[index], bounds[index + 1])
+            sources = numbers[window] - first_numbers[index]
+            values[targets[window]] = self._copies[index][name].take(sources, axis=0)
         return values
 
 

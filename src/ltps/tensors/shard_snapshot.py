@@ -23,6 +23,7 @@ class ShardSnapshot:
         self.layout = state.layout
         self.shard = state.shard
         self.group_rows = state.group_rows
+        self.default_rows = state.default_rows
         self.update_counts = [counts.copy() for counts in state.update_counts]
         self.stores = {name: StoreSnapshot(store) for name, store in state.stores.items()}
         self.changes = changes
@@ -55,11 +56,8 @@ class ShardSnapshot:
             if len(rows) and IDS in store.templates:
                 rows = rows[store.read_rows(IDS, rows).argsort()]
             for window in split_rows(rows, _CHECKSUM_ROW_COUNT):
-                sorted_rows, order = np.unique_inverse(window)
                 for column in sorted(store.templates):
-                    checksum = zlib.crc32(
-                        store.read_rows(column, sorted_rows)[order].data, checksum
-                    )
+                    checksum = zlib.crc32(store.read_rows(column, window).data, checksum)
         return checksum
 
 

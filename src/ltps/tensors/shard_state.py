@@ -8,10 +8,11 @@ from ltps.logs.base import EventSink
 from ltps.tensors import optimizers
 from ltps.tensors.dynamic_table import DynamicTable
 from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.keyed_store import KeyedRowStore
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizer_kernels import mark_large_rows
-from ltps.tensors.row_kernels import compute_local_rows, generate_dynamic_rows, read_dynamic_rows
+from ltps.tensors.row_kernels import generate_dynamic_rows, read_dynamic_rows
 from ltps.tensors.row_store import RowStore
 from ltps.tensors.shard_snapshot import ShardChanges, ShardSnapshot
 
@@ -25,7 +26,10 @@ _MIN_VELOCITY = 1e-20
 
 
 class ShardState:
-    """All lists are indexed by segment. A new state is zero, and its dynamic tables are empty."""
+    """All lists are indexed by segment. A new state is zero, and its dynamic tables are empty.
+
+    It holds its default rows, which need no index, until `enable_moves` is called for a table.
+    """
 
     def __init__(self, layout: Layout, shard: int, events: EventSink | None = None) -> None:
         self.layout = layout
@@ -39,6 +43,7 @@ class ShardState:
             for parameter in layout.model.parameters
             if parameter.is_table
         }
+        self.default_rows = [layout.get_default_rows(i, shard) for i in range(len(layout.segments))]
         self._segment_stores = [self._create_store(index) for index in range(len(layout.segments))]
         self.parameters: list[Values] = [
             np.empty((0, segment.row_width), np.float32)
@@ -46,9 +51,9 @@ class ShardState:
             else store.columns[PARAMETERS]
             for segment, store in zip(layout.segments, self._segment_stores, strict=True)
         ]
-        """By local row; empty for a dynamic table."""
+        """By local row; empty for a table with a KeyedRowStore."""
         self.slots: list[list[Values]] = [[] for _ in layout.segments]
-        """Optimizer state by local row (`optimizers.get_slot_count`); none for a dynamic table."""
+        """Optimizer state by local row (`optimizers.get_slot_count`), or none likewise."""
         self.update_counts: list[Ids] = [np.zeros(1, np.int64) for _ in layout.segments]
         """PyTorch's `state["step"]`: one per dense row, and one for a whole table."""
         dense_store = self._segment_stores[DENSE_SEGMENT]
@@ -78,10 +83,10 @@ class ShardState:
         return sum(store.row_count * store.get_row_size() for store in self.stores.values())
 
     def read_rows(self, segment: int, ids: Ids) -> Values:
-        """Return a copy of the rows with global `ids`. Raises IndexError if one is out of range."""
+        """Return a copy of the rows with global `ids`. Raises IndexError for another shard's."""
         if (table := self.dynamic_tables.get(segment)) is None:
             rows = self._locate_rows(segment, ids)
-            return self.parameters[segment].take(rows, axis=0, mode="clip")
+            return self._segment_stores[segment].columns[PARAMETERS].take(rows, axis=0, mode="clip")
         values, rows = table.rows.columns[PARAMETERS], table.rows.find_rows(ids)
         return read_dynamic_rows(table.initializer, table.options.seed, ids, values, rows)
 
@@ -137,8 +142,29 @@ class ShardState:
         self, segment: int, local_rows: Ids, gradient: Values, hyperparameters: Hyperparameters
     ) -> None:
         """Like `apply_rows`, for the `local_rows` of a segment that is not dynamic."""
-        ids = self.layout.get_global_rows(self.shard, local_rows.astype(np.int64))
+        ids = self.default_rows[segment].list_ids(local_rows.astype(np.int64))
         self.apply_rows(segment, ids, gradient, hyperparameters, 0)
+
+    def enable_moves(self, segment: int, keeps_rows: bool = True) -> None:
+        """Index a fixed table's rows by id, so that the shard can hold any set of them.
+
+        The first call copies the rows. Snapshots stay valid, but `track_changes` must be repeated.
+        """
+        if segment == DENSE_SEGMENT:
+            raise ValueError("the dense segment stays in its default slots")
+        if isinstance(source := self._segment_stores[segment], KeyedRowStore):
+            return
+        store = KeyedRowStore()
+        for name, column in source.columns.items():
+            store.add_column(name, column.shape[1:], column.dtype)
+        if keeps_rows:
+            store.insert_ids(self.default_rows[segment].list_ids(), 0)
+            for name, column in source.columns.items():
+                store.columns[name][: len(column)] = column
+        self.stores[str(segment)] = self._segment_stores[segment] = store
+        self.parameters[segment] = source.columns[PARAMETERS][:0].copy()
+        self.slots[segment] = []
+        self.clear_caches()
 
     def take_snapshot(self) -> ShardSnapshot:
         """Return a view of the current state that later gradients do not change."""
@@ -156,11 +182,11 @@ class ShardState:
             if any(groups[i].optimizer == "rowwise_adagrad" for i, _ in self.group_rows[segment]):
                 width = 1
             store.add_column(name, (width,), np.float32)
-            if segment not in self.dynamic_tables:
+            if not isinstance(store, KeyedRowStore):
                 self.slots[segment].append(store.columns[name])
 
     def reset_slots(self, segment: int, rows: Ids) -> None:
-        """Give the new `rows` of a dynamic table their initial optimizer state."""
+        """Give the new `rows` of a KeyedRowStore their initial optimizer state."""
         columns, groups = self._segment_stores[segment].columns, self.layout.model.groups
         for group_index, _ in self.group_rows[segment]:
             value = groups[group_index].options.get("initial_accumulator_value", 0)
@@ -169,7 +195,7 @@ class ShardState:
 
     def _create_store(self, segment: int) -> RowStore:
         parameter, layout = self._tables.get(segment), self.layout
-        store = RowStore(layout.segments[segment].local_row_count)
+        store = RowStore(self.default_rows[segment].count)
         if parameter and parameter.dynamic:
             table = DynamicTable(parameter, self.shard, layout.shard_count, self._events)
             self.dynamic_tables[segment], store = table, table.rows
@@ -179,9 +205,12 @@ class ShardState:
         return store
 
     def _locate_rows(self, segment: int, ids: Ids) -> Ids:
-        shard_count = self.layout.shard_count
-        padded_row_count = self.layout.segments[segment].local_row_count * shard_count
-        return compute_local_rows(ids, padded_row_count, shard_count)
+        if not isinstance(store := self._segment_stores[segment], KeyedRowStore):
+            return self.default_rows[segment].find_rows(ids)
+        if ((rows := store.find_rows(ids)) == ABSENT).any():
+            name = self.layout.segments[segment].name
+            raise IndexError(f"shard {self.shard} lacks row {ids[rows == ABSENT][0]} of {name}")
+        return rows
 
     def _update_rows(
         self,
@@ -259,6 +288,10 @@ class ShardState:
             accumulators[rows.start : rows.stop] = initial_value
 
 
+def get_store_segment(store_name: str) -> int:
+    return int(store_name.partition(".")[0])
+
+
 def _is_one_group(groups: list[tuple[int, range]], rows: Ids) -> bool:
     """Return whether `groups` has one entry, which contains all `rows`."""
     if len(groups) != 1 or not len(rows):
@@ -294,11 +327,4 @@ def get_parameter_rows(layout: Layout, parameter: ParameterSpec) -> tuple[int, r
 def get_local_rows(layout: Layout, shard: int, parameter: ParameterSpec) -> tuple[int, range]:
     """Return the segment of `parameter` and its local rows on `shard`."""
     segment, rows = get_parameter_rows(layout, parameter)
-    return segment, get_local_range(layout, shard, rows)
-
-
-def get_local_range(layout: Layout, shard: int, global_rows: range) -> range:
-    bounds = np.array([global_rows.start, global_rows.stop])
-    local_bounds = bounds // layout.shard_count
-    local_bounds += layout.get_global_rows(shard, local_bounds) < bounds
-    return range(*local_bounds.tolist())
+    return segment, layout.get_default_rows(segment, shard).get_local_range(rows)

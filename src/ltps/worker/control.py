@@ -110,7 +110,7 @@ class WorkerControl(ScriptSession):
         if messages.ModelDeclared in self._persistent_messages:
             raise RuntimeError(SECOND_TRAINER_MESSAGE)
         if self.saved_step is None:
-            layout = Layout(model, self._context.config.cluster.shard_count)
+            layout = Layout.from_config(model, self._context.config)
             self._initial_values = InitialValueSource(layout, initial_values, initial_state)
         self.restrict_data_scope(model, data_scope)
 

@@ -55,7 +55,9 @@ class InitialValueSource:
                 continue
             if parameter.dynamic:
                 ids_name = get_sibling_name(parameter.name, IDS)
-                rows = np.flatnonzero(self._layout.locate_rows(self._values[ids_name])[0] == shard)
+                segment = self._layout.table_segments[parameter.name]
+                shards = self._layout.locate_rows(segment, self._values[ids_name])
+                rows = np.flatnonzero(shards == shard)
                 for name in (ids_name, parameter.name):
                     tensors[name] = LazyTensor.from_array(self._values[name])._replace(rows=rows)
             else:
@@ -72,9 +74,10 @@ class InitialValueSource:
         segment, local_rows = get_local_rows(layout, shard, parameter)
         first_row = get_parameter_rows(layout, parameter)[1].start
         width = layout.segments[segment].row_width
+        shard_rows = layout.get_default_rows(segment, shard)
 
         def read_rows(rows: Ids) -> Values:
             values = self._values[parameter.name].reshape(-1)  # A spool maps it for this call.
-            return take_rows(values, layout.get_global_rows(shard, rows) - first_row, width)
+            return take_rows(values, shard_rows.list_ids(rows) - first_row, width)
 
         return LazyTensor(np.empty((0, width), np.float32), local_rows, read_rows)

@@ -114,7 +114,7 @@ class WorkerNode:
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
-        self._layout = Layout(model, self.context.config.cluster.shard_count)
+        self._layout = Layout.from_config(model, self.context.config)
         row_count = self._layout.segments[DENSE_SEGMENT].row_count
         self.dense = allocate_rows(row_count, DENSE_WIDTH, np.zeros)
         self.control.declare_model(model, initial_values, data_scope, initial_state)

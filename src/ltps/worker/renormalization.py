@@ -27,7 +27,8 @@ class RowRenormalizer:
 
     def replace_requests(self, context: DataContext, table: str, ids: Ids) -> None:
         self._requests, self._recipients = {}, {}
-        segment, shards = context.layout.table_segments[table], context.layout.locate_rows(ids)[0]
+        segment = context.layout.table_segments[table]
+        shards = context.layout.locate_rows(segment, ids)
         for shard in range(context.layout.shard_count):
             own_ids = ids[shards == shard]
             for start in range(0, len(own_ids), _MAX_ID_COUNT):

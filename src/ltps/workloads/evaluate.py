@@ -20,6 +20,7 @@ from ltps.workloads.data import CANDIDATE_COUNT, Batch, RouteDataset
 from ltps.workloads.model import RouteRanker, compute_loss, compute_ndcg
 from ltps.workloads.options import RankerOptions, parse_options
 
+_TABLE_SEGMENT = 1
 _BATCH_LIST_COUNT = 256
 _MIN_SHARD_LIST_COUNT = 16
 _RARE_RANK_FRACTION = 0.01
@@ -45,7 +46,7 @@ def generate_held_out_batches(
         ids = dataset.sample_segment_ids(generator, site_index, id_count // 2, rare_rank)
         yield "rare", dataset.build_batch(generator, site_index, ids)
         ids = dataset.sample_segment_ids(generator, site_index, shard_id_count, _SHARD_MIN_RANK)
-        shards, _ = layout.locate_rows(dataset.get_table_ids(ids))
+        shards = layout.locate_rows(_TABLE_SEGMENT, dataset.get_table_ids(ids))
         for shard in range(shard_count):
             shard_ids = ids[shards == shard]
             if len(shard_ids := shard_ids[len(shard_ids) % ids_per_list :]):

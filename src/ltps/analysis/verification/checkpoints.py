@@ -198,6 +198,7 @@ class CheckpointCheck(PromiseCheck):
             writes = self._parts[source, restored.step, f"shard-{restored.shard}"]
             if not (
                 writes
+                and restored.checksum
                 and self.history.has_settings(source)
                 and self.history.get_settings(source).cluster.shard_count == restored.shard_count
             ):
@@ -210,5 +211,5 @@ class CheckpointCheck(PromiseCheck):
         if uncompared_count:
             self.notes.append(
                 f"{uncompared_count} restored shards have no saved checksum to compare with: "
-                "the shard count changed or the stores' logs are missing"
+                "the shard count or the format changed, or the stores' logs are missing"
             )

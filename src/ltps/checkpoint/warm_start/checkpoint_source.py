@@ -76,8 +76,7 @@ class CheckpointSource:
         manifest = self._manifest
         suffix = "" if self._is_complete else " of an unfinished job"
         plan = WarmStartPlan(layout, f"{description} (step {self.parent.step}{suffix})", False)
-        saved_layout = Layout(manifest.model, manifest.shard_count)
-        mapped = MappedCheckpoint(saved_layout, self._checkpoint.find_shard_parts())
+        mapped = MappedCheckpoint(manifest, self._checkpoint.find_shard_parts())
         unused = {saved.name: saved for saved in manifest.model.parameters}
         by_key = {key: saved for saved in unused.values() for key in (saved.name, *saved.aliases)}
         for parameter in layout.model.parameters:

@@ -17,7 +17,7 @@ from ltps.exchange.assignment import WorkerState
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec
-from ltps.tensors.shard_state import UPDATE_COUNTS, get_local_range, get_parameter_rows
+from ltps.tensors.shard_state import UPDATE_COUNTS, get_parameter_rows, get_store_segment
 from ltps.tensors.state_file import InitialStateError
 
 _PATCH_PREFIX = "warm-start-"
@@ -61,11 +61,13 @@ class WarmStartPlan:
             (rows[row_count:][:1], remainder),
         ):
             if block_width:
-                block = _FixedBlock(self.layout, block_rows, rows.start, block_width, columns)
+                block = _FixedBlock(
+                    self.layout, segment, block_rows, rows.start, block_width, columns
+                )
                 self._blocks[f"{segment}@{len(self._blocks)}"] = block
 
     def add_keyed_rows(self, store_name: str, rows: KeyedRows) -> None:
-        self._blocks[store_name] = _KeyedBlock(self.layout, rows)
+        self._blocks[store_name] = _KeyedBlock(self.layout, get_store_segment(store_name), rows)
 
     def add_update_count(self, table_name: str, update_count: int) -> None:
         name = f"{self.layout.table_segments[table_name]}.{UPDATE_COUNTS}"
@@ -93,25 +95,27 @@ class _FixedBlock:
     """The first `width` values of consecutive global rows of one parameter."""
 
     layout: Layout
+    segment: int
     global_rows: range
     first_parameter_row: int
     width: int
     columns: ColumnReaders
 
     def select_rows(self, shard: int) -> tuple[Ids | range, ColumnReaders]:
-        read_ids = functools.partial(self.layout.get_global_rows, shard)
+        shard_rows = self.layout.get_default_rows(self.segment, shard)
+        read_ids = shard_rows.list_ids
 
         def read_rows(column: str, local_rows: Ids) -> np.ndarray:
             values = self.columns[column](read_ids(local_rows) - self.first_parameter_row)
             return values[:, : self.width] if values.ndim == 2 else values
 
         columns = {column: functools.partial(read_rows, column) for column in self.columns}
-        return get_local_range(self.layout, shard, self.global_rows), {IDS: read_ids, **columns}
+        return shard_rows.get_local_range(self.global_rows), {IDS: read_ids, **columns}
 
 
 class _KeyedBlock:
-    def __init__(self, layout: Layout, rows: KeyedRows) -> None:
-        shards = layout.locate_rows(rows.ids)[0].astype(np.uint16)
+    def __init__(self, layout: Layout, segment: int, rows: KeyedRows) -> None:
+        shards = layout.locate_rows(segment, rows.ids).astype(np.uint16)
         bounds = np.bincount(shards, minlength=layout.shard_count).cumsum()
         self._indices_by_shard = np.split(shards.argsort(kind="stable"), bounds)
         self._columns: ColumnReaders = {IDS: rows.ids.__getitem__, **rows.columns}

@@ -68,7 +68,7 @@ class WarmStartProvider:
                 return WarmStartOffer(has_path=False, error=f"{description}: no host has this path")
             source = CheckpointSource(path) if job.initial_checkpoint else StateSource(path)
             if model:
-                layout = Layout(model, self._config.cluster.shard_count)
+                layout = Layout.from_config(model, self._config)
                 self._plan, self._open_patches = source.create_plan(layout, description), {}
         except (InitialStateError, *STORAGE_ERRORS) as error:
             # Most hosts' copies of an output directory hold only some of its stores, or none.

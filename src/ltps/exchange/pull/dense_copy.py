@@ -33,11 +33,11 @@ from ltps.tensors.codec import E4M3, FP32, Bytes
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 
 
-@njit("void(u1[:, ::1], i8[::1], i8, i8, i4[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True)
+@njit("void(u1[:, ::1], i8[::1], i4[::1], i8, i4[::1], i8, b1, f4[:, ::1])", cache=True, nogil=True)
 def _apply_batch(
     payloads: Bytes,
     widths: Ids,
-    id_divisor: int,
+    local_rows: np.ndarray,
     offset: int,
     row_versions: np.ndarray,
     version: int,
@@ -47,7 +47,7 @@ def _apply_batch(
     """Give the rows of one shard's chunks `version`, except those that already have it."""
     positions = read_keys(payloads, widths, 0)[1]
     for index in range(len(positions)):
-        position = positions[index] = positions[index] // id_divisor + offset
+        position = positions[index] = local_rows[positions[index]] + offset
         if row_versions[position] >= version:
             positions[index] = -1
             continue
@@ -64,20 +64,18 @@ def _view_norms(chunks: ChunkBatch) -> Values:
 
 def list_dense_rows(layout: Layout, shard: int) -> Ids:
     """Return the global id of each of the shard's dense rows."""
-    segment = layout.segments[DENSE_SEGMENT]
-    rows = layout.get_global_rows(shard, np.arange(segment.local_row_count))
-    return rows[rows < segment.row_count]
+    return layout.get_default_rows(DENSE_SEGMENT, shard).list_ids()
 
 
 class DenseCopy:
     def __init__(self, context: DataContext, shards: list[int]) -> None:
         self._context = context
         layout = context.layout
-        row_count = layout.segments[DENSE_SEGMENT].local_row_count
+        row_count = layout.max_dense_row_count
         self.values: Values = allocate_rows(len(shards) * row_count, DENSE_WIDTH, np.zeros)
         """By shard and local row, so that a chunk's rows are adjacent in memory."""
         self._offsets = {shard: index * row_count for index, shard in enumerate(shards)}
-        self._id_divisor = layout.shard_count
+        self._local_rows = layout.dense_local_rows
         self.versions = dict.fromkeys(shards, -1)
         self.averaged_norm: tuple[int, float] | None = None
         """The newest step that is known to be clipped, and its averaged gradient's norm."""
@@ -150,13 +148,13 @@ class DenseCopy:
         widths, offset = self._context.stripes.widths, self._offsets[shard]
         rows = self._row_versions, version, kind == ChunkKind.DENSE_VALUES, self.values
         for batch in batches:
-            _apply_batch(batch.payloads, widths, self._id_divisor, offset, *rows)
+            _apply_batch(batch.payloads, widths, self._local_rows, offset, *rows)
 
     def set_version(self, shard: int, version: int, values: Values, is_exact: bool) -> ChunkBatch:
         """Move the only shard's copy towards `values`, and return the chunks that do the same."""
         self.versions[shard] = version
         if is_exact or self._context.is_exact:
-            self.values[:] = values
+            self.values[: len(values)] = values
             return self._encode_version(shard, values, NO_VALUES)
         return self._encode_version(shard, values, self.values)
 
@@ -179,7 +177,7 @@ class DenseCopy:
             return self._write_norm(create_empty_chunk(key), version)
         writer = ChunkWriter(self._context, kind, encoding, [Bucket(shard, version, 0, version)])
         zeros = np.zeros(len(ids), np.int64)
-        positions = ids // self._id_divisor + self._offsets[shard]
+        positions = np.arange(len(ids)) + self._offsets[shard]
         writer.add_blocks(zeros, ids, zeros, values, positions, reference)
         return self._write_norm(writer.build_messages()[0], version)
 

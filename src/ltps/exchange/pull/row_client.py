@@ -65,7 +65,7 @@ class RowClient:
         start, plan.requested_count = plan.requested_count, plan.count
         if start == plan.count:
             return
-        indices = locate_shards(self._context, self._shards, plan.ids[start:])
+        indices = locate_shards(self._context, self._shards, plan.groups[start:], plan.ids[start:])
         positions, sizes = (
             start + indices.astype(np.uint16).argsort(kind="stable"),
             np.bincount(indices),
@@ -77,7 +77,9 @@ class RowClient:
                 positions = positions[size:]
 
     def report_uses(self, plan: RequestedPlan, positions: Ids, counts: Ids) -> None:
-        indices = locate_shards(self._context, self._shards, plan.ids[positions])
+        indices = locate_shards(
+            self._context, self._shards, plan.groups[positions], plan.ids[positions]
+        )
         for index, shard in enumerate(self._shards):
             part = (indices == index).nonzero()[0]
             if len(part) and (server_id := self._get_server(shard)):

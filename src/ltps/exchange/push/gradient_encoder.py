@@ -98,7 +98,7 @@ class GradientEncoder:
 
         def add_blocks(writer: ChunkWriter, positions: Ids, feedback: Feedback) -> None:
             ids = table.ids[positions]
-            buckets = locate_shards(self._context, self._shards, ids)
+            buckets = locate_shards(self._context, self._shards, stripes[positions], ids)
             if len(steps) > 1:
                 buckets = buckets * len(steps) + origins[positions] - steps.start
             blocks = stripes[positions], ids, buckets, table.values, positions
@@ -194,7 +194,7 @@ class GradientEncoder:
             indices, key = np.arange(len(values)), (first_row, len(values))
             ids = first_row + indices
             if key not in self._view_shards:
-                shards = locate_shards(self._context, self._shards, ids)
+                shards = locate_shards(self._context, self._shards, np.zeros_like(ids), ids)
                 self._view_shards[key] = shards.astype(np.uint16)
             buckets, stripes = self._view_shards[key].astype(np.int64), np.zeros_like(ids)
             feedback = self._locate_errors(stripes, ids)
@@ -204,7 +204,7 @@ class GradientEncoder:
 
     def _add_dense_rows(self, writer: ChunkWriter, ids: Ids, values: Values) -> None:
         if not np.array_equal(ids, self._dense_keys[1]):
-            buckets = locate_shards(self._context, self._shards, ids)
+            buckets = locate_shards(self._context, self._shards, np.zeros_like(ids), ids)
             self._dense_keys = np.zeros_like(ids), ids.copy(), buckets, np.arange(len(ids))
         stripes, ids, buckets, indices = self._dense_keys
         feedback = self._locate_errors(stripes, ids)
@@ -222,11 +222,13 @@ class GradientEncoder:
         if len(indices):
             stripes, indices = self._context.stripes.list_keys(segment, indices)
             ids = ids.take(indices)
-            buckets = locate_shards(self._context, self._shards, ids)
+            buckets = locate_shards(self._context, self._shards, stripes, ids)
             feedback = self._locate_errors(stripes, ids) if has_feedback else NO_FEEDBACK
             writer.add_blocks(stripes, ids, buckets, values, indices, feedback=feedback)
 
 
-def locate_shards(context: DataContext, shards: list[int], ids: Ids) -> Ids:
-    """Return the index in `shards` of the shard of each row."""
-    return context.layout.locate_rows(ids)[0] if len(shards) > 1 else np.zeros(len(ids), np.int64)
+def locate_shards(context: DataContext, shards: list[int], stripes: Ids, ids: Ids) -> Ids:
+    """Return the index in `shards` of the shard of each block."""
+    if len(shards) == 1:
+        return np.zeros(len(ids), np.int64)
+    return context.layout.locate_rows(context.stripes.segments.take(stripes), ids)

@@ -24,14 +24,14 @@ AveragedNormGetter = Callable[[], tuple[int, float] | None]
 
 
 @njit(
-    "void(i4[::1], i8, i8, i8, i8[::1], i8[::1], i8[::1], i8[::1])",
+    "void(i4[::1], i4[::1], i8, i8, i8[::1], i8[::1], i8[::1], i8[::1])",
     cache=True,
     nogil=True,
     **NO_ALLOCATION,
 )
 def _locate_dense_errors(
     steps: np.ndarray,
-    divisor: int,
+    local_rows: np.ndarray,
     min_step: int,
     step: int,
     stripes: Ids,
@@ -39,11 +39,14 @@ def _locate_dense_errors(
     sources: Ids,
     targets: Ids,
 ) -> None:
-    """`steps` holds the step of each dense row's error. Other blocks get ABSENT."""
+    """`steps` holds the step of each dense row's error. Other blocks get ABSENT.
+
+    `local_rows` maps ids to its indices, or is empty if they are equal.
+    """
     for index in range(len(ids)):
         sources[index] = targets[index] = ABSENT
         if stripes[index] == DENSE_STRIPE:
-            row = targets[index] = np.uint64(ids[index]) // np.uint64(divisor)
+            row = targets[index] = local_rows[ids[index]] if len(local_rows) else ids[index]
             sources[index] = targets[index] if steps[row] >= min_step else ABSENT
             steps[row] = step
 
@@ -54,8 +57,9 @@ class RoundingErrors:
         self.norm_limit: tuple[float, float] | None = None
         """Of the latest step that was sent."""
         self._get_norm = get_norm
-        self._id_divisor = 1 if has_all_shards else layout.shard_count
-        row_count = -(-layout.segments[DENSE_SEGMENT].row_count // self._id_divisor)
+        self._local_rows = np.empty(0, np.int32) if has_all_shards else layout.dense_local_rows
+        row_count = layout.segments[DENSE_SEGMENT].row_count
+        row_count = row_count if has_all_shards else layout.max_dense_row_count
         self._dense_steps = np.full(row_count, -2, np.int32)
         self._values: Values = allocate_rows(row_count, MAX_BLOCK_WIDTH)
         """The dense blocks, and then those of tables by position, alternating between two steps."""
@@ -68,7 +72,7 @@ class RoundingErrors:
         """Return the feedback for distinct blocks, which are encoded before the next call."""
         step = self._step
         sources, targets = np.empty((2, len(ids)), np.int64)
-        dense_state = self._dense_steps, self._id_divisor, self._min_step
+        dense_state = self._dense_steps, self._local_rows, self._min_step
         _locate_dense_errors(*dense_state, step, stripes, ids, sources, targets)
         if includes_tables and len(indices := (stripes > DENSE_STRIPE).nonzero()[0]):
             keys, start = (ids[indices], stripes[indices]), len(self._dense_steps)

@@ -118,7 +118,8 @@ class StepSum:
         self._origin_factor = 0 if hop == "shard" else ORIGIN_FACTOR
         dense = context.layout.segments[DENSE_SEGMENT]
         # Growing to the size of a large model would take several times its page faults.
-        capacity = 9 * (dense.row_count if hop == "relay" else dense.local_row_count) // 8
+        shard_count = 1 if hop == "relay" else context.layout.shard_count
+        capacity = 9 * -(-dense.row_count // shard_count) // 8
         self._capacities: list[int] = previous._capacities if previous else [capacity, 0]
         self.blocks, self._private_blocks = map(BlockTable, self._capacities)
         self._dense_positions = np.full(dense.row_count, ABSENT, np.int32)
