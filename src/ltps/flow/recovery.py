@@ -27,7 +27,8 @@ _SEGMENTATION_PAUSE_S = 30.0
 
 @jitable
 def get_probe_time(connection: Connection) -> float:
-    if not connection.in_flight_size:
+    # The loss timer can resolve all packets of an unresponsive peer, which only a reply revives.
+    if not connection.in_flight_size and connection.probe_count < UNRESPONSIVE_PROBE_COUNT:
         return math.inf
     interval = connection.rtt + max(2 * connection.rtt_deviation, _MIN_PROBE_MARGIN_S)
     interval *= 1 + connection.probe_count // 4
