@@ -170,6 +170,21 @@ def test_small_gradients_precede_the_tiles_in_row_order():
         assert [item.stop for [item] in tile_rows] == [12, 19, 45, 70, 75, 85]
 
 
+def test_gradient_of_an_untrained_weight_is_not_sent_but_reported():
+    client, model = SgdClient(), build_model()
+    trained = [item for item in model.parameters() if item is not model[2].weight]
+
+    def run_script():
+        with Trainer(model, optim.SGD(trained, LEARNING_RATE)) as trainer:
+            for inputs in trainer.iterate_batches(DataLoader(INPUTS, batch_size=6)):
+                trainer.minimize_loss(model(inputs).square().mean())
+
+    client.run_script(run_script)
+    assert torch.equal(model[2].weight, build_model()[2].weight)
+    assert not torch.equal(model[0].weight, build_model()[0].weight)
+    assert "'2.weight' has a gradient but no optimizer" in str(client.events.emit.call_args_list)
+
+
 def test_each_layer_is_awaited_where_it_is_used():
     def run_step(script, inputs):
         for index, layer in enumerate(script.model):

@@ -22,18 +22,18 @@ PushViews = Callable[[list[tuple[int, Values]]], bool]
 
 class TileSender:
     def __init__(self, parameters: Mapping[str, Tensor], layout: Layout) -> None:
-        self._first_rows = {
-            parameters[name]: rows.start for name, rows in layout.dense_rows.items()
-        }
         bounds = np.array([rows.stop for rows in list_dense_tiles(layout)])
-        self._tiles = {
-            parameters[item.name]: _divide_rows(
-                *item.shape, bounds - layout.dense_rows[item.name].start
-            )
+        self._first_rows: dict[Tensor, int] = {
+            parameters[item.name]: layout.dense_rows[item.name].start
             for item in layout.model.parameters
-            if not item.is_table and item.group_index is not None and len(item.shape) == 2
+            if not item.is_table and item.group_index is not None
         }
-        """Of each trained matrix."""
+        """Of the trained parameters. A tile leaves without the gradient of any other."""
+        self._tiles = {
+            item: _divide_rows(item.shape[0], item.shape[1], bounds - row)
+            for item, row in self._first_rows.items()
+            if item.ndim == 2
+        }
 
     def send_gradient(self, products: list[WeightProduct], push_views: PushViews) -> None:
         """Compute and release `products`, and push them after all other dense gradients.
@@ -49,7 +49,7 @@ class TileSender:
         deferred, first_rows = {item.weight for item in products}, self._first_rows
         others = [item for item in first_rows if item not in deferred]
         push_parts([(first_rows[item], item.grad) for item in others if item.grad is not None])
-        products.sort(key=lambda item: -first_rows.get(item.weight, 0))
+        products.sort(key=lambda item: -first_rows.get(item.weight, math.inf))
         while products:
             product = products.pop()
             weight = product.weight
