@@ -26,11 +26,14 @@ class VirtualHost:
         self.flows = SimulatedFlows(config, b"secret", peer_id, site)
         self.flows.set_mtu(config.transport.mtu)
         self.timer = math.inf
-        self.deliveries = []
+        self.handler_s = self.resume_time = 0.0
+        """Each delivery stops the host for `handler_s`, until `resume_time`."""
+        self.inputs, self.deliveries = [], []
         """(source, tag, payload, counts, time)"""
 
     def handle_payload(self, *delivery):
         self.deliveries.append(delivery)
+        self.resume_time = max(self.resume_time, delivery[-1]) + self.handler_s
 
     def send_payload(self, destination, tag, payload, priority=0):
         self.flows.send_payload(destination.peer.peer_id, tag, payload, priority)
@@ -83,7 +86,13 @@ class VirtualNetwork:
         self.now = max(self.now, time)
         if arrival_time <= host.timer:
             _, _, host, datagrams = heapq.heappop(self._arrivals)
-            host.flows.receive_datagrams(datagrams, host, self.now)
+            host.inputs.append((datagrams, self.now))
+        if self.now < host.resume_time:
+            host.timer = host.resume_time
+            return True
+        for datagrams, arrival_time in host.inputs:
+            host.flows.receive_datagrams(datagrams, host, self.now, arrival_time)
+        host.inputs.clear()
         runs, host.timer = host.flows.take_datagrams(self.now)
         for peer, datagrams in runs:
             destination = self.hosts[peer.index]
@@ -93,3 +102,43 @@ class VirtualNetwork:
                 arrival = self.now + LATENCY_S + delay, next(self._serials), destination
                 heapq.heappush(self._arrivals, (*arrival, [datagrams[i] for i in indices]))
         return True
+
+
+def create_scenario_network(scenario, seed=0, extra_rules=()):
+    """Return the links of a scenario of `benchmarks.transport.flows`."""
+    names, queue = "abc"[: scenario.site_count], {"buffer_kb": scenario.buffer_kb}
+    rules = [
+        {"source": f"site:{source}", "destination": f"site:{destination}", **queue}
+        | {"rate_mbit": scenario.site_mbit or None}
+        for source, destination in itertools.permutations(names, 2)
+    ]
+    rules.append({"drop": scenario.loss_percent / 100, "delay_ms": scenario.delay_ms})
+    rules.append({"destination": "server:0", "rate_mbit": scenario.host_mbit or None, **queue})
+    sites = (names * scenario.host_count)[: scenario.host_count]
+    options = {"mtu": scenario.mtu, "error_correction": scenario.error_correction}
+    network = VirtualNetwork(sites, [*rules, *extra_rules], seed, **options)
+    for host in network.hosts:
+        host.handler_s = scenario.handler_ms / 1000
+    return network
+
+
+def run_steps(network, scenario, step_count):
+    """Return the steps' times as multiples of the limit, and the share of overflowed datagrams."""
+    payload, hosts, ratios = create_payload(scenario.payload_size), network.hosts, []
+    pairs = [
+        (host, hosts[i]) for host in hosts for i in scenario.list_destinations(host.peer.index)
+    ]
+    start_counts = network.faults.counts
+    for _ in range(step_count):
+        start_time = network.now
+        for tag, (host, other) in itertools.product(range(scenario.payload_count), pairs):
+            host.send_payload(other, tag, payload)
+        network.run_until_idle()
+        deliveries = [host.deliveries.pop() for host in hosts for _ in list(host.deliveries)]
+        assert len(deliveries) == len(pairs) * scenario.payload_count
+        ratios.append(
+            (max(item[-1] for item in deliveries) - start_time) / scenario.compute_limit_s()
+        )
+        network.run_for(scenario.period_s / 2)
+    counts = network.faults.counts - start_counts
+    return np.array(ratios), counts["overflowed"] / counts["offered"]

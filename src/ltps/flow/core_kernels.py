@@ -79,6 +79,6 @@ def produce_datagrams(core: int, now: float) -> float:
     return fill_output(view_core(core), now)
 
 
-@compile_kernel(0, _BYTES, 0.0)
-def consume_datagram(core: int, datagram: Bytes, now: float) -> None:
-    receive_datagram(view_core(core), get_pointer(datagram), len(datagram), now, now)
+@compile_kernel(0, _BYTES, 0.0, 0.0)
+def consume_datagram(core: int, datagram: Bytes, arrival_time: float, now: float) -> None:
+    receive_datagram(view_core(core), get_pointer(datagram), len(datagram), arrival_time, now)

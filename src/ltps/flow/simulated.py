@@ -28,9 +28,16 @@ class SimulatedFlows(FlowCore):
                 offset += size
         return runs, timer
 
-    def receive_datagrams(self, datagrams: list[bytes], handler: PayloadHandler, now: float) -> int:
+    def receive_datagrams(
+        self,
+        datagrams: list[bytes],
+        handler: PayloadHandler,
+        now: float,
+        arrival_time: float | None = None,
+    ) -> int:
         """Pass the payloads that `datagrams` complete to `handler`, and return their number."""
+        times = now if arrival_time is None else arrival_time, now
         for datagram in datagrams:
-            core_kernels.consume_datagram(self._address, np.frombuffer(datagram, np.uint8), now)
+            core_kernels.consume_datagram(self._address, np.frombuffer(datagram, np.uint8), *times)
             self._collect_results()
         return self.deliver_payloads(handler, now)
