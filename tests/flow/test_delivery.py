@@ -15,6 +15,7 @@ RULES = {
     "bursts": {"drop": 0.2, "burst_length": 20},
     "reordering": {"drop": 0.03, "reorder": 0.2, "jitter_ms": 2},
     "duplicates": {"drop": 0.1, "duplicate": 0.3, "duplicate_delay_ms": 40},
+    "half": {"drop": 0.5, "reorder": 0.1, "reorder_delay_ms": 30},
 }
 
 
@@ -89,38 +90,53 @@ def test_lost_count_is_that_of_the_first_transmissions():
     assert (counts.chunk_count, counts.lost_count) == (10, 3)
 
 
-def test_abandoned_payload_keeps_its_chunks_and_ends_its_repairs():
+def test_partial_payload_has_the_received_chunks_and_is_completed():
     network = VirtualNetwork(rules=[{"drop": 0.1, "rate_mbit": 100}])
     sender, receiver = network.hosts
-    source, payload = sender.peer.peer_id, create_payload(5_000_000)
+    source, payload = sender.peer.peer_id, create_payload(2_000_000)
     assert receiver.flows.get_partial_payload(source, 7) is None
     sender.send_payload(receiver, 7, payload)
     network.run_for(0.05)
     partial = receiver.flows.get_partial_payload(source, 7)
-    receiver.flows.abandon_payload(source, 7)
-    snapshot = partial.payload.copy()
-    sender.send_payload(receiver, 8, payload[:5000])
-    network.run_until_idle()
     is_valid = np.repeat(partial.is_received, partial.chunk_size)[: len(payload)]
     assert 300_000 < is_valid.sum() < 700_000
     assert np.array_equal(partial.payload[is_valid], payload[is_valid])
-    assert np.array_equal(partial.payload, snapshot)
-    assert get_payloads(receiver) == [(8, payload[:5000].tobytes())]
-    assert sender.get_counters().sent_bytes_by_site["b"] < 1_000_000
+    assert 0 < sender.flows.count_unsent_bytes() < len(payload) - is_valid.sum()
+    network.run_until_idle()
+    assert get_payloads(receiver) == [(7, payload.tobytes())]
+    assert receiver.flows.get_partial_payload(source, 7) is None
+
+
+@pytest.mark.parametrize("cut_time_s", [0.0, 0.002, 0.01, 0.03])
+def test_payloads_restart_when_the_mtu_falls_and_still_arrive_once(cut_time_s):
+    network = VirtualNetwork(rules=[{"drop": 0.1, "delay_ms": 2, "reorder": 0.1}], mtu=9000)
+    sender, receiver = network.hosts
+    payloads = [create_payload(size, size) for size in SIZES * 3]
+    for tag, payload in enumerate(payloads):
+        sender.send_payload(receiver, tag, payload)
+    network.run_for(cut_time_s)
+    network.filter_datagrams = lambda _, __, items: [item for item in items if len(item) <= 1372]
+    network.run_for(0.001)
+    sender.flows.set_mtu(1400)
+    sender.timer = 0.0
+    network.run_until_idle()
+    assert get_payloads(receiver) == [(tag, item.tobytes()) for tag, item in enumerate(payloads)]
     assert sender.flows.count_unsent_bytes() == 0
 
 
-def test_payload_is_abandoned_before_it_arrives_or_completes_after_inspection():
-    network = VirtualNetwork(rules=[{"rate_mbit": 100}])
+def test_transfer_resumes_after_an_outage_in_which_its_last_packet_was_declared_lost():
+    network = VirtualNetwork(error_correction=False)
     sender, receiver = network.hosts
-    source, payload = sender.peer.peer_id, create_payload(200_000)
-    receiver.flows.abandon_payload(source, 2)
-    for tag in (1, 2):
-        sender.send_payload(receiver, tag, payload)
-    network.run_for(0.005)
-    assert not receiver.flows.get_partial_payload(source, 1).is_received.all()
-    network.run_until_idle()
-    assert get_payloads(receiver) == [(1, payload.tobytes())]
+    sender.flows._remotes[receiver.peer.peer_id].connection["reorder_window"] = 0.2
+    numbers = iter(range(10_000))
+    network.filter_datagrams = lambda source, _, items: [
+        item for item in items if source is receiver or next(numbers) in (1, 2)
+    ]
+    sender.send_payload(receiver, 1, create_payload(4000))
+    network.run_for(0.5)
+    network.filter_datagrams = lambda source, destination, items: items
+    network.run_until(lambda: receiver.deliveries, timeout_s=0.3)
+    assert get_payloads(receiver) == [(1, create_payload(4000).tobytes())]
 
 
 def test_damaged_and_replayed_datagrams_are_counted_and_change_nothing():

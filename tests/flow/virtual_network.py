@@ -56,7 +56,9 @@ class VirtualNetwork:
             host.flows.add_peer(other.peer)
         self.faults = FaultInjector(FaultFile(seed=seed))
         self.set_rules(rules)
-        self.now = 1.0
+        self.now, self.jitter_s = 1.0, 0.0
+        """`jitter_s` is the mean of a random delay that keeps the order of a pair's datagrams."""
+        self._generator, self._last_arrivals = np.random.default_rng(seed), {}
         self.filter_datagrams = lambda source, destination, datagrams: datagrams
         self._arrivals = []
         self._serials = itertools.count()
@@ -97,9 +99,13 @@ class VirtualNetwork:
         for peer, datagrams in runs:
             destination = self.hosts[peer.index]
             datagrams = self.filter_datagrams(host, destination, datagrams)
-            sizes = list(map(len, datagrams))
+            sizes, jitter_s = list(map(len, datagrams)), self._generator.exponential(self.jitter_s)
             for delay, indices in self.faults.plan_deliveries(host.peer, peer, sizes, self.now):
-                arrival = self.now + LATENCY_S + delay, next(self._serials), destination
+                time = self.now + LATENCY_S + delay
+                if self.jitter_s:
+                    time = max(time + jitter_s, self._last_arrivals.get((host, peer), 0.0))
+                    self._last_arrivals[host, peer] = time
+                arrival = time, next(self._serials), destination
                 heapq.heappush(self._arrivals, (*arrival, [datagrams[i] for i in indices]))
         return True
 

@@ -1,63 +1,71 @@
-"""A window per bottleneck, which keeps the one-way queueing delay near a target.
+"""Paces each bottleneck, so that a process keeps a bounded number of bytes in its queue.
 
-Loss never acts on the window directly. If it is more frequent behind a long queue than behind a
-short one, the queue overflows, and the target is lowered. See journal/flow-transport.md.
+A sender predicts the queue from its rate, and sends while the prediction is below its target. Each
+acknowledgment corrects the prediction with a one-way delay, and each round trip corrects the rate.
+Unlike a window, this is not slowed by a busy receiver or by the queue of the reverse direction.
+Random loss changes nothing. journal/flow-transport.md has the measurements.
 """
 
 import math
 
-from ltps.flow.state import Connection, LossCounts, Path
+from ltps.flow.overflow import grow_queue_scale
+from ltps.flow.state import Connection, Path, SentPacket
 from ltps.link.compilation import jitable
 
-MAX_TARGET_DELAY_S = 0.003
-_MIN_TARGET_DELAY_S = 0.0001
-_TARGET_RECOVERY_PER_ROUND = 1.005
-INITIAL_LINK_WINDOW = 128_000
+INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
-INITIAL_LOCAL_WINDOW = 32_000
-_INITIAL_LINK_RATE = 12e6
-_MIN_WINDOW, _MAX_WINDOW = 3000.0, 64e6
-_GAIN = 0.5
-_FAIRNESS_SIZE = 12_000
-"""All senders together add this to their windows in each round, which equalizes them."""
+INITIAL_LOCAL_RATE = 20e6
+_MIN_RATE = 10_000.0
+_QUEUE_SIZE = 80_000
+"""The bytes that all senders of a bottleneck together keep in its queue."""
+_MAX_NOISE_S = 0.004
+_RATE_GAIN = 0.4
+_DOUBLING_ROUND_COUNT = 16
+"""After so many rounds with an empty queue, the rate doubles in each."""
 _MIN_ROUND_S = 0.001
 _RATE_INTERVAL_S = 0.02
-_MAX_COMPETING_RTT_S = 0.25
 _MIN_RTT_LIFETIME_S = 10.0
-_LOSS_MEMORY_COUNT = 1000
-_MIN_EXCESS_LOSS = 0.02
 _RECEIVER_STALL_S = 0.004
 """A receiver's budget must hold what arrives while it does not read for this long."""
-_MAX_QUANTUM_S = 0.001
+_MAX_FEEDBACK_DELAY_S = 0.01
+_QUANTUM_S = 0.001
 
 
 @jitable
-def get_pacing_rate(path: Path) -> float:
-    """A whole window per minimum RTT queues only what exceeds the bandwidth-delay product."""
-    return min(path.window / path.min_rtt, path.max_rate)
+def _get_target_delay(path: Path) -> float:
+    """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
+    delay = _QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
+    noise_s = min(2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
+    return max(delay, delay / 2 + noise_s)
+
+
+@jitable
+def get_send_time(path: Path) -> float:
+    return max(path.drain_time - _get_target_delay(path), path.rate_limit_time)
 
 
 @jitable
 def get_quantum_size(path: Path) -> float:
-    """Return the bytes to send at once. Several quanta per window survive a lost acknowledgment."""
-    size = min(path.window / 4, get_pacing_rate(path) * _MAX_QUANTUM_S)
-    return min(size, path.window - path.in_flight_size)
+    return path.rate * min(_get_target_delay(path) * 0.3, _QUANTUM_S)
 
 
 @jitable
-def record_quantum(path: Path, size: int, now: float) -> None:
-    earliest_time = now - path.target_delay / 2
-    path.pacing_time = max(path.pacing_time, earliest_time) + size / get_pacing_rate(path)
+def record_packet(path: Path, packet: SentPacket, now: float) -> None:
+    if now > path.drain_time + path.network_rtt + _MAX_FEEDBACK_DELAY_S and not path.is_starting:
+        path.rate = min(path.rate, path.mean_rate)  # The last burst's end had fewer competitors.
+    path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
+    packet.predicted_delay = path.drain_time - now - path.correction_sum
+    path.round_sent_size += packet.packet_size
+    path.rate_limit_time = max(path.rate_limit_time, now - _QUANTUM_S)
+    path.rate_limit_time += packet.packet_size / path.max_rate
 
 
 @jitable
-def get_receiver_window(connection: Connection, path: Path) -> float:
-    return connection.receive_budget * (1 + path.min_rtt / _RECEIVER_STALL_S)
-
-
-@jitable
-def get_loss_rate(counts: LossCounts) -> float:
-    return counts.lost / max(counts.total, 1.0)
+def get_window(connection: Connection, path: Path) -> float:
+    """Return the most unacknowledged bytes. It binds only if a receiver is slow or silent."""
+    duration_s = _get_target_delay(path) + 2 * path.network_rtt + _MAX_FEEDBACK_DELAY_S
+    stall_count = 1 + path.min_rtt / _RECEIVER_STALL_S
+    return min(path.rate * duration_s, connection.receive_budget * stall_count)
 
 
 @jitable
@@ -79,80 +87,55 @@ def record_delays(
     lowest_base = transit - (network_rtt - connection.min_rtt)
     connection.base_transit = min(max(connection.base_transit, lowest_base), transit)
     connection.queue_delay = transit - connection.base_transit
-    if not path.min_rtt:
+    path.jitter += (abs(connection.queue_delay - path.last_delay) - path.jitter) / 64
+    path.last_delay = connection.queue_delay
+    if path.min_rtt == 0:
         path.min_rtt = path.network_rtt = network_rtt
-        path.window = max(path.window, _INITIAL_LINK_RATE * network_rtt / path.sender_count)
     path.min_rtt += (connection.min_rtt - path.min_rtt) / 4
     path.network_rtt += (network_rtt - path.network_rtt) / 8
 
 
 @jitable
-def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
-    decay = min(_LOSS_MEMORY_COUNT / (counts.total + total), 1.0)
-    counts.total, counts.lost = (counts.total + total) * decay, (counts.lost + lost_count) * decay
-
-
-@jitable
-def _get_overflow_rate(path: Path) -> float:
-    """Return the loss that long queues add, if it is significant, and otherwise 0."""
-    long, short = path.long_queue_losses, path.short_queue_losses
-    excess = get_loss_rate(long) - get_loss_rate(short)
-    rate = (long.lost + short.lost + 1) / (long.total + short.total + 2)
-    variance = rate * (1 - rate) * (1 / (long.total + 1) + 1 / (short.total + 100))
-    return excess if excess > max(3 * math.sqrt(variance), _MIN_EXCESS_LOSS) else 0.0
-
-
-@jitable
 def _finish_round(path: Path, now: float) -> None:
-    delay, target = path.round_delay_sum / path.round_size, path.target_delay
-    overflow_rate = _get_overflow_rate(path)
-    if overflow_rate > 0:
-        path.target_delay = max(min(target, path.loss_delay / 2), _MIN_TARGET_DELAY_S)
-        path.window *= max(0.9 - overflow_rate, 0.5)
-        path.max_delivery_rate *= 1 - overflow_rate
-        path.long_queue_losses.total = path.long_queue_losses.lost = 0.0
-        path.reduction_time, path.empty_round_count, path.is_starting = now, 0, False
-    elif delay > target or path.is_limited:
-        growth = _GAIN * (target - delay) / (max(path.network_rtt, delay) + target)
-        path.empty_round_count = path.empty_round_count + 1 if delay < target / 4 else 0
-        if path.empty_round_count:
-            growth = max(growth, min(path.empty_round_count / 16, 1.0) ** 2, path.is_starting)
-        path.window += growth * path.window + path.is_limited * _FAIRNESS_SIZE / path.sender_count
+    delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
+    is_rate_used = path.is_limited and path.round_sent_size > path.rate * _MIN_ROUND_S / 2
+    if delay > target or is_rate_used:
+        growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
         path.is_starting &= delay < target
-    path.target_delay = min(path.target_delay * _TARGET_RECOVERY_PER_ROUND, MAX_TARGET_DELAY_S)
-    # All senders together keep half of the link, even behind a queue that TCP keeps long.
-    fair_rate = path.max_delivery_rate / (2 * path.sender_count)
-    fair_window = fair_rate * min(path.network_rtt, _MAX_COMPETING_RTT_S)
-    path.window = min(max(path.window, fair_window, _MIN_WINDOW), _MAX_WINDOW)
-    path.round_start_time, path.round_size, path.round_delay_sum = now, 0, 0.0
-    path.is_limited = False
+        path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
+        if path.empty_round_count:
+            progress = 1.0 if path.is_starting else path.empty_round_count / _DOUBLING_ROUND_COUNT
+            growth = max(growth, min(progress**2, 1.0))
+        path.rate = min(max(path.rate * (1 + growth), _MIN_RATE), path.max_rate)
+        path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
+    grow_queue_scale(path)
+    path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
+    path.is_limited, path.round_sent_size = False, 0
 
 
 @jitable
-def record_outcomes(
-    path: Path,
-    delay: float,
-    acked_size: int,
-    acked_count: int,
-    lost_count: int,
-    send_time: float,
-    now: float,
-) -> None:
-    """Account for packets that saw a queue of `delay`. The newest was sent at `send_time`."""
-    total = acked_count + lost_count
-    _add_losses(path.losses, total, lost_count)
-    path.loss_delay += (delay - path.loss_delay) * lost_count / (lost_count + 16)
-    if delay < 0.7 * path.loss_delay:
-        _add_losses(path.short_queue_losses, total, lost_count)
-    elif send_time > path.reduction_time + path.network_rtt:
-        _add_losses(path.long_queue_losses, total, lost_count)
-    path.interval_size += acked_size
+def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
+    """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
+    # Behind a queue that TCP keeps long, all senders together still take half of the link.
+    yielding_share = 1 - path.max_delivery_rate / (2 * path.sender_count * path.rate)
+    delay = min(queue_delay, max(queue_delay * yielding_share, 2 * _get_target_delay(path)))
+    if packet.send_time >= path.sample_send_time:
+        error = delay - packet.predicted_delay - path.correction_sum
+        correction = min(error, error / 2)  # Noise only ever adds delay.
+        path.drain_time += correction
+        path.correction_sum += correction
+        path.sample_send_time = packet.send_time
+    path.round_start_time = min(path.round_start_time, now)  # The first sample defines the base.
+    path.round_sample_count += 1
+    path.round_delay_sum += delay
+    if packet.send_time > path.round_start_time and now > path.round_start_time + _MIN_ROUND_S:
+        _finish_round(path, now)
+
+
+@jitable
+def record_delivery(path: Path, size: int, now: float) -> None:
+    path.interval_size += size
     elapsed = now - path.interval_start_time
     if elapsed > max(_RATE_INTERVAL_S, path.network_rtt):
         path.max_delivery_rate = max(path.max_delivery_rate, path.interval_size / elapsed)
         path.interval_start_time, path.interval_size = now, 0
-    path.round_size += acked_size
-    path.round_delay_sum += acked_size * delay
-    is_round_over = send_time > path.round_start_time and now > path.round_start_time + _MIN_ROUND_S
-    if is_round_over and path.round_size:
-        _finish_round(path, now)

@@ -73,8 +73,6 @@ class FlowCore:
         self._site_paths: dict[str, np.ndarray] = {}
         self._serial = 0
         self._outgoing: dict[int, Payload] = {}
-        self._exposed_buffers: dict[int, _Buffer] = {}
-        """By address: those of the incomplete payloads that `get_partial_payload` returned."""
         self._deliveries: deque[tuple[PeerId, int, Payload, ChunkCounts]] = deque()
         self._output_buffer = allocate_rows(1, state.OUTPUT_BUFFER_SIZE // 4).view(np.uint8)[0]
         self._symbol_table = allocate_rows(1, SYMBOL_TABLE_SIZE // 4)
@@ -93,6 +91,8 @@ class FlowCore:
     def set_mtu(self, mtu: int) -> None:
         mtu = min(mtu, self._config.transport.mtu)
         self._core.max_chunk_size = (mtu - wire.PACKET_OVERHEAD) // 8 * 8
+        for address in self._remotes_by_address:
+            core_kernels.restart_oversized_payloads(self._address, address)
 
     def add_peer(self, peer: Peer) -> None:
         if remote := self._remotes.get(peer.peer_id):
@@ -121,10 +121,7 @@ class FlowCore:
         core_kernels.close_connection(self._address, remote.address)
         self._collect_results()
         del self._remotes[peer_id], self._remotes_by_address[remote.address]
-        slots = remote.connection.incoming
-        for address in slots["data"][slots["state"] == state.RECEIVING].tolist():
-            self._take_buffer(address)
-        self._drop_deliveries(peer_id)
+        self._deliveries = deque(item for item in self._deliveries if item[0] != peer_id)
         for name, counts in self._removed_counts.items():
             counts[remote.peer.site] += int(remote.connection[name])
 
@@ -150,29 +147,18 @@ class FlowCore:
         core_kernels.queue_payload(self._address, remote.address, serial, tag, payload, priority)
 
     def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
+        """The result is a copy, since the kernels move parity within the buffer and may free it."""
         for source, other_tag, payload, _ in self._deliveries:
             if (source, other_tag) == (peer_id, tag):
                 return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
-        if (slot := self._find_slot(peer_id, tag)) is None:
-            return None
-        address, chunk_size, count = int(slot["data"]), int(slot.chunk_size), int(slot.chunk_count)
-        buffer = self._exposed_buffers[address] = self._take_buffer(address)
-        is_received = np.frombuffer(buffer, _BYTE, count, count * chunk_size) == state.RECEIVED
-        return PartialPayload(
-            np.frombuffer(buffer, _BYTE, slot.payload_size), chunk_size, is_received
-        )
-
-    def abandon_payload(self, peer_id: PeerId, tag: int) -> None:
-        """If no chunk has arrived, only the peer's last 64 such tags are remembered."""
-        if self._drop_deliveries(peer_id, tag):
-            return
-        if (slot := self._find_slot(peer_id, tag)) is not None:
-            slot.state = state.ABANDONED
-            self._take_buffer(int(slot["data"]))
-        elif remote := self._remotes.get(peer_id):
-            count = remote.connection.abandoned_tag_count
-            remote.connection.abandoned_tags[count % state.ABANDONED_TAG_COUNT] = tag
-            remote.connection.abandoned_tag_count = count + 1
+        for slot in self._list_incomplete_slots(peer_id):
+            if slot.tag == tag:
+                chunk_size, count = int(slot.chunk_size), int(slot.chunk_count)
+                buffer = np.empty(count * (chunk_size + 1), np.uint8)
+                ctypes.memmove(buffer.ctypes.data, int(slot["data"]), len(buffer))
+                is_received = buffer[-count:] == state.RECEIVED
+                return PartialPayload(buffer[: slot.payload_size], chunk_size, is_received)
+        return None
 
     def get_round_trip_time(self, peer_id: PeerId) -> float:
         remote = self._remotes.get(peer_id)
@@ -221,21 +207,10 @@ class FlowCore:
                 for row in self._completions[:completion_count].tolist():
                     connection, tag, data, size, chunk_count, lost_count = row
                     source = self._remotes_by_address[connection].peer.peer_id
-                    payload = np.frombuffer(self._take_buffer(data), _BYTE, size)
+                    buffer: Any = _Buffer.from_address(data)
+                    payload = np.frombuffer(buffer, _BYTE, size)
                     counts = ChunkCounts(chunk_count, lost_count)
                     self._deliveries.append((source, tag, payload, counts))
-
-    def _take_buffer(self, address: int) -> Any:
-        """Return the `_Buffer` that owns `address` from now on."""
-        return self._exposed_buffers.pop(address, None) or _Buffer.from_address(address)
-
-    def _drop_deliveries(self, peer_id: PeerId, tag: int | None = None) -> bool:
-        """Return whether any payload matched. A `tag` of None matches all."""
-        count = len(self._deliveries)
-        self._deliveries = deque(
-            item for item in self._deliveries if item[0] != peer_id or tag not in (None, item[1])
-        )
-        return len(self._deliveries) < count
 
     def _find_remote(self, peer_id: PeerId) -> Remote | None:
         """Return None if the peer was removed."""
@@ -244,14 +219,11 @@ class FlowCore:
             raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
         return remote
 
-    def _find_slot(self, peer_id: PeerId, tag: int) -> Any:
-        if remote := self._remotes.get(peer_id):
-            slots = remote.connection.incoming
-            for index in np.flatnonzero(
-                (slots["tag"] == tag) & (slots["state"] == state.RECEIVING)
-            ):
-                return slots[index]
-        return None
+    def _list_incomplete_slots(self, peer_id: PeerId) -> list[Any]:
+        if not (remote := self._remotes.get(peer_id)):
+            return []
+        slots = remote.connection.incoming
+        return [slots[index] for index in np.flatnonzero(slots["state"] == state.RECEIVING)]
 
     def _find_path(self, site: str) -> np.ndarray:
         """The peers of another site share a path, and each local peer has its own."""
@@ -259,12 +231,11 @@ class FlowCore:
             return self._site_paths[site]
         records = state.Path.create_array(1)
         path, cluster = records[0], self._config.cluster
-        path.window = congestion.INITIAL_LOCAL_WINDOW
-        path.target_delay = congestion.MAX_TARGET_DELAY_S
+        path.rate = congestion.INITIAL_LOCAL_RATE
         if site != self._site:
             self._site_paths[site], path.is_inter_site = records, True
             worker_count = 0 if self._config.sync.aggregation else cluster.worker_count
             count = math.ceil((cluster.get_server_count() + worker_count) / len(cluster.sites))
-            path.sender_count, path.window = count, congestion.INITIAL_LINK_WINDOW / count
+            path.sender_count, path.rate = count, congestion.INITIAL_LINK_RATE / count
             path.max_rate = (self._config.transport.site_rate_mbit or math.inf) * 125e3 / count
         return records

@@ -43,17 +43,17 @@ def take_results(core_address: int) -> tuple[int, int]:
 
 @compile_kernel(0, 0)
 def close_connection(core_address: int, address: int) -> None:
-    """Finish its outgoing payloads, and remove every reference to it."""
+    """Finish its payloads in both directions, and remove every reference to it."""
     core, connection = view_core(core_address), view_connection(address)
     while connection.first_payload:
         payload_queue.finish_payload(core, connection, view_outgoing(connection.first_payload))
     for slot in range(SLOT_COUNT):
         if connection.outgoing[slot]:
             payload_queue.finish_payload(core, connection, view_outgoing(connection.outgoing[slot]))
+        if connection.incoming[slot].state == state.RECEIVING:
+            state.free(connection.incoming[slot].data)
     while connection.first_packet:
         recovery.remove_packet(connection, 0, connection.first_packet)
-    connection.in_flight_size = 0
-    recovery.update_charge(connection)
     if connection.is_active:
         previous, following = 0, core.first_active
         while following != address:
@@ -67,6 +67,19 @@ def close_connection(core_address: int, address: int) -> None:
         while other.next_in_bucket != address:
             other = view_connection(other.next_in_bucket)
         other.next_in_bucket = connection.next_in_bucket
+
+
+@compile_kernel(0, 0)
+def restart_oversized_payloads(core_address: int, connection_address: int) -> None:
+    core, connection = view_core(core_address), view_connection(connection_address)
+    for slot in range(SLOT_COUNT):
+        if connection.outgoing[slot]:
+            payload_queue.fit_payload(core, connection, view_outgoing(connection.outgoing[slot]))
+    address = connection.first_payload
+    while address:
+        payload = view_outgoing(address)
+        address = payload.next_payload
+        payload_queue.fit_payload(core, connection, payload)
 
 
 @compile_kernel(0)

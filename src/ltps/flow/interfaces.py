@@ -48,7 +48,7 @@ class ChunkCounts:
 
 class Flows(Protocol):
     def set_mtu(self, mtu: int) -> None:
-        """Set the largest IP packet of later payloads. Until then, it is at most 1,500 bytes."""
+        """Set the largest IP packet, at first 1,500 bytes. Payloads with larger ones restart."""
 
     def add_peer(self, peer: "Peer") -> None:
         """Exchange payloads with `peer`. Idempotent. Until then, its payloads are not accepted."""

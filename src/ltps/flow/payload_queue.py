@@ -78,16 +78,33 @@ def release_reference(payload: Outgoing) -> None:
 
 
 @jitable
-def finish_payload(core: Core, connection: Connection, payload: Outgoing) -> None:
-    """Send no more of it, and let Python release its data."""
+def _stop_payload(core: Core, connection: Connection, payload: Outgoing) -> None:
     dequeue_payload(connection, payload)
     core.unsent_size -= max(payload.payload_size - payload.next_chunk * payload.chunk_size, 0)
+    payload.is_finished = True
+
+
+@jitable
+def fit_payload(core: Core, connection: Connection, old: Outgoing) -> None:
+    """If its chunks exceed the MTU, replace it in its slot and phase, so that it arrives once."""
+    if old.chunk_size > core.max_chunk_size:
+        _stop_payload(core, connection, old)
+        size, core.loaded_serial = old.payload_size, 0
+        new = create_payload(core, connection, old.serial, old.tag, old.data, size, old.priority)
+        if old.slot != NO_SLOT:
+            new.slot, connection.outgoing[old.slot] = old.slot, new.address
+        release_reference(old)
+
+
+@jitable
+def finish_payload(core: Core, connection: Connection, payload: Outgoing) -> None:
+    """Send no more of it, and let Python release its data."""
+    _stop_payload(core, connection, payload)
     if payload.slot != NO_SLOT:
         connection.used_slot_count -= 1
         connection.free_slots[connection.used_slot_count] = payload.slot
         connection.outgoing[payload.slot] = 0
-    payload.is_finished, payload.next_payload = True, core.first_finished
-    core.first_finished = payload.address
+    payload.next_payload, core.first_finished = core.first_finished, payload.address
 
 
 @jitable
@@ -131,17 +148,23 @@ def _find_lowest_bit(mask: int) -> int:
 
 
 @jitable
-def take_required_chunk(core: Core, payload: Outgoing) -> tuple[int, bool]:
-    """Return a lost or else a new chunk, or `NO_SYMBOL`, and whether it was sent before."""
+def has_required_chunk(payload: Outgoing) -> bool:
+    """Advance `repair_cursor` to the first group that needs a repair, or else past all sent."""
     while payload.repair_cursor * GROUP_SIZE < payload.next_chunk:
         if needs_repair(payload, payload.repair_cursor):
-            group = view_group(payload, payload.repair_cursor)
-            bit = _find_lowest_bit(group.lost_mask & ~group.acked_mask)
-            group.lost_mask &= ~(1 << bit)
-            return payload.repair_cursor * GROUP_SIZE + bit, True
+            return True
         payload.repair_cursor += 1
-    if payload.next_chunk == payload.chunk_count:
-        return NO_SYMBOL, False
+    return payload.next_chunk < payload.chunk_count
+
+
+@jitable
+def take_required_chunk(core: Core, payload: Outgoing) -> tuple[int, bool]:
+    """After `has_required_chunk`: return a lost or else a new chunk, and whether it is a repair."""
+    if payload.repair_cursor * GROUP_SIZE < payload.next_chunk:
+        group = view_group(payload, payload.repair_cursor)
+        bit = _find_lowest_bit(group.lost_mask & ~group.acked_mask)
+        group.lost_mask &= ~(1 << bit)
+        return payload.repair_cursor * GROUP_SIZE + bit, True
     offset = payload.next_chunk * payload.chunk_size
     core.unsent_size -= min(payload.chunk_size, payload.payload_size - offset)
     payload.next_chunk += 1

@@ -74,23 +74,20 @@ def _is_current(slot: Incoming, header: Words, number: int, chunk_size: int) -> 
 
 
 @jitable
-def _start_payload(connection: Connection, slot: Incoming, header: Words, chunk_size: int) -> bool:
+def _start_payload(slot: Incoming, header: Words, chunk_size: int) -> bool:
     """Return False if there is no memory for it."""
     size = header[2] & wire.SIZE_MASK
     chunk_count = divide_up(size, chunk_size)
     data = state.malloc(chunk_count * (chunk_size + 2))
     if not data:
         return False
+    if slot.state == state.RECEIVING:
+        state.free(slot.data)
     state.memset(data + chunk_count * chunk_size, 0, 2 * chunk_count)
     slot.state, slot.phase, slot.tag = state.RECEIVING, header[2] & wire.PHASE_FLAG, header[1]
     slot.data, slot.payload_size, slot.stale_number = data, size, slot.highest_number
     slot.chunk_size, slot.chunk_count = chunk_size, chunk_count
     slot.received_count = slot.lost_count = 0
-    for index in range(min(connection.abandoned_tag_count, state.ABANDONED_TAG_COUNT)):
-        if connection.abandoned_tags[index] == slot.tag:
-            connection.abandoned_tags[index], slot.state = -1, state.ABANDONED
-            state.free(data)
-            break
     return True
 
 
@@ -138,15 +135,14 @@ def _handle_symbol(
     descriptor = header[2]
     slot = connection.incoming[descriptor >> wire.SLOT_SHIFT & wire.SLOT_COUNT - 1]
     phase = descriptor & wire.PHASE_FLAG
-    is_new = slot.state == state.FREE or (slot.phase != phase and number > slot.highest_number)
-    if is_new and not _start_payload(connection, slot, header, chunk_size):
+    is_restarted = slot.state == state.RECEIVING and chunk_size < slot.chunk_size
+    is_new = number > slot.highest_number and (slot.phase != phase or is_restarted)
+    if is_new and not _start_payload(slot, header, chunk_size):
         return False
     if slot.phase != phase or number <= slot.stale_number:
         return True
     slot.highest_number = max(slot.highest_number, number)
-    if slot.state == state.ABANDONED:
-        connection.abandoned_number = number
-    elif _is_current(slot, header, number, chunk_size):
+    if _is_current(slot, header, number, chunk_size):
         index = descriptor >> wire.INDEX_SHIFT & wire.INDEX_MASK
         _store_symbol(core, slot, index, source, descriptor & wire.REPAIR_FLAG != 0)
         if slot.received_count == slot.chunk_count:

@@ -2,7 +2,7 @@
 
 import math
 
-from ltps.flow import congestion, state, wire
+from ltps.flow import congestion, overflow, state, wire
 from ltps.flow.payload_queue import (
     enqueue_payload,
     finish_payload,
@@ -15,7 +15,7 @@ from ltps.flow.wire import GROUP_SIZE
 from ltps.link.compilation import Words, jitable
 
 UNRESPONSIVE_PROBE_COUNT = 4
-"""After so many unanswered probes, a peer gets no data and leaves its path's window to others."""
+"""After so many unanswered probes, a peer gets no more data."""
 _MIN_PROBE_MARGIN_S = 0.001
 _MAX_PROBE_INTERVAL_S = 0.25
 _MAX_REORDER_WINDOW_S = 0.01
@@ -33,13 +33,6 @@ def get_probe_time(connection: Connection) -> float:
     interval = connection.rtt + max(2 * connection.rtt_deviation, _MIN_PROBE_MARGIN_S)
     interval *= 1 + connection.probe_count // 4
     return connection.send_time + min(interval, _MAX_PROBE_INTERVAL_S)
-
-
-@jitable
-def update_charge(connection: Connection) -> None:
-    size = connection.in_flight_size * (connection.probe_count < UNRESPONSIVE_PROBE_COUNT)
-    view_path(connection.path).in_flight_size += size - connection.charged_size
-    connection.charged_size = size
 
 
 @jitable
@@ -83,9 +76,7 @@ def remove_packet(connection: Connection, previous: int, address: int) -> None:
 
 
 @jitable
-def resolve_packets(
-    core: Core, connection: Connection, bitmap: Words, abandoned_number: int, now: float
-) -> None:
+def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: float) -> None:
     """Resolve the packets up to the highest acknowledged one. A timer passes an empty `bitmap`."""
     highest, previous, address = connection.highest_acked, 0, connection.first_packet
     acked_size = acked_count = lost_count = 0
@@ -98,9 +89,6 @@ def resolve_packets(
         packet.overtaken_time = min(packet.overtaken_time, now)
         loss_time = packet.overtaken_time + connection.reorder_window
         if is_acked:
-            payload = view_outgoing(packet.payload)
-            if packet.number == abandoned_number and not payload.is_finished:
-                finish_payload(core, connection, payload)
             _resolve_packet(core, connection, packet, is_acked)
             has_acked_segment |= packet.is_segment
             connection.acked_count += 1
@@ -135,20 +123,9 @@ def resolve_packets(
     if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
         lost_count = 0  # An outage, or a peer that had not added this one, is not a loss rate.
     if acked_count + lost_count:
-        path, delay = view_path(connection.path), connection.queue_delay
-        congestion.record_outcomes(path, delay, acked_size, acked_count, lost_count, send_time, now)
-    update_charge(connection)
-
-
-@jitable
-def _find_send_time(connection: Connection, number: int) -> float:
-    """Return infinity if packet `number` is no longer known."""
-    address = connection.first_packet
-    while address and view_packet(address).number < number:
-        address = view_packet(address).next_packet
-    if address and view_packet(address).number == number:
-        return view_packet(address).send_time
-    return connection.probe_time if number == connection.probe_number else math.inf
+        path = view_path(connection.path)
+        overflow.record_losses(path, acked_count + lost_count, lost_count, send_time, now)
+        congestion.record_delivery(path, acked_size, now)
 
 
 @jitable
@@ -159,12 +136,19 @@ def handle_ack(
     connection.receive_budget = max(word >> wire.BUDGET_SHIFT, 1) << 10
     if not path.is_inter_site:
         path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
-    send_time = _find_send_time(connection, highest)
+    address = connection.first_packet
+    while address and view_packet(address).number < highest:
+        address = view_packet(address).next_packet
+    is_symbol = address != 0 and view_packet(address).number == highest
+    send_time = connection.probe_time if highest == connection.probe_number else math.inf
+    if is_symbol:
+        send_time = view_packet(address).send_time
     if highest > connection.highest_acked and send_time <= arrival_time:
         rtt, hold_s = arrival_time - send_time, (word & wire.MAX_HOLD_US) * 1e-6
         transit = body[wire.ARRIVAL_WORD] * 1e-9 - send_time
         congestion.record_delays(connection, path, rtt, hold_s, transit, now)
+        if is_symbol:
+            congestion.correct_prediction(path, view_packet(address), connection.queue_delay, now)
     connection.highest_acked = highest
-    resolve_packets(core, connection, body[wire.BITMAP_WORD :], body[wire.ABANDONED_WORD], now)
+    resolve_packets(core, connection, body[wire.BITMAP_WORD :], now)
     connection.probe_count = 0
-    update_charge(connection)

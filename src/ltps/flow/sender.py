@@ -3,11 +3,11 @@
 import math
 
 from ltps.flow import congestion, payload_queue, recovery, state, wire
+from ltps.flow.overflow import get_loss_rate
 from ltps.flow.parity import encode_parity
 from ltps.flow.payload_queue import NO_SYMBOL
 from ltps.flow.state import Connection, Core, Datagram, Outgoing, view_connection, view_path
 from ltps.flow.wire import HEADER_SIZE
-from ltps.link.burst import IP_UDP_HEADER_SIZE
 from ltps.link.compilation import jitable
 from ltps.link.transport.native import aegis_encrypt
 from ltps.link.transport.socket_abi import MAX_GSO_SEGMENT_COUNT, MAX_GSO_SIZE
@@ -16,6 +16,7 @@ from ltps.tensors.memory import get_pointer, memmove
 _MAX_LOSS_RATE = 0.4
 """Bounds the parity."""
 _MIN_LOSS_RATE = 0.001
+_ACK_INTERVAL_S = 0.0005
 
 
 @jitable
@@ -67,7 +68,7 @@ def _send_ack(core: Core, connection: Connection, now: float) -> None:
     budget = core.receive_capacity // count >> 10 << wire.BUDGET_SHIFT
     body[wire.ARRIVAL_WORD] = int(connection.highest_arrival_time * 1e9)
     body[wire.RECEIVER_WORD] = hold_us | count << wire.SENDER_COUNT_SHIFT | budget
-    body[wire.ABANDONED_WORD], connection.ack_time = connection.abandoned_number, math.inf
+    connection.ack_time = math.inf
     for index in range(word_count):
         word = ((highest >> 6) - index) % state.HISTORY_WORD_COUNT
         body[wire.BITMAP_WORD + index] = connection.history[word]
@@ -108,6 +109,7 @@ def _add_symbol(
     packet.number, packet.payload, packet.symbol_index = number, payload.address, index
     packet.packet_size, packet.send_time = size + wire.PACKET_OVERHEAD, now
     packet.overtaken_time = math.inf
+    congestion.record_packet(view_path(connection.path), packet, now)
     if connection.last_packet:
         state.view_packet(connection.last_packet).next_packet = address
     else:
@@ -122,9 +124,10 @@ def _add_symbol(
 def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> None:
     """Send symbols of one rank, and request an acknowledgment with the last."""
     path, start, start_size = view_path(connection.path), core.output_count, core.output_size
-    loss_rate = min(congestion.get_loss_rate(path.losses), _MAX_LOSS_RATE)
+    loss_rate = min(get_loss_rate(path.losses), _MAX_LOSS_RATE)
     is_lossy = loss_rate > _MIN_LOSS_RATE
-    room = congestion.get_receiver_window(connection, path) - connection.in_flight_size
+    window = congestion.get_window(connection, path)
+    room = window - connection.in_flight_size
     quantum_size, previous_packet = min(congestion.get_quantum_size(path), room), 0
     while True:
         address = payload_queue.find_sendable_payload(connection)
@@ -133,9 +136,13 @@ def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> 
         payload, size = state.view_outgoing(address), core.output_size - start_size
         datagram_size = payload.chunk_size + wire.DATAGRAM_OVERHEAD
         is_full = size + datagram_size > MAX_GSO_SIZE or size >= quantum_size
-        if payload.rank != rank or is_full or core.output_count - start == MAX_GSO_SEGMENT_COUNT:
+        is_full |= core.output_count - start == MAX_GSO_SEGMENT_COUNT
+        is_exhausted = rank == payload.priority and not payload_queue.has_required_chunk(payload)
+        if payload.rank != rank or (is_full and not is_exhausted):
             break
-        if rank == payload.priority:
+        if is_exhausted:
+            index, is_repair = NO_SYMBOL, False
+        elif rank == payload.priority:
             index, is_repair = payload_queue.take_required_chunk(core, payload)
         else:
             index, is_repair = payload_queue.take_redundant_symbol(payload, loss_rate), True
@@ -156,15 +163,17 @@ def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> 
             payload_queue.dequeue_payload(connection, payload)
     if core.output_count == start:
         return
-    state.view_words(core.output[core.output_count - 1].data, 3)[2] |= wire.ACK_REQUEST_FLAG
+    is_last = (
+        connection.first_payload == 0 or state.view_outgoing(connection.first_payload).rank != rank
+    )
+    if is_last or now >= connection.request_time or 2 * connection.in_flight_size > window:
+        state.view_words(core.output[core.output_count - 1].data, 3)[2] |= wire.ACK_REQUEST_FLAG
+        connection.request_time = now + _ACK_INTERVAL_S
     for index in range(start, core.output_count):
         _encrypt_datagram(core, connection, core.output[index])
     if is_lossy and not core.has_error_correction and not connection.first_payload:
         _send_probe(core, connection, now)  # Its acknowledgment reveals a lost tail.
     core.service_serial = connection.service_serial = core.service_serial + 1
-    size = core.output_size - start_size + (core.output_count - start) * IP_UDP_HEADER_SIZE
-    congestion.record_quantum(path, size, now)
-    recovery.update_charge(connection)
 
 
 @jitable
@@ -178,14 +187,12 @@ def _select_connection(core: Core, now: float) -> tuple[int, int, float]:
         timer = min(timer, connection.ack_time, connection.loss_time)
         timer = min(timer, recovery.get_probe_time(connection))
         is_responsive = connection.probe_count < recovery.UNRESPONSIVE_PROBE_COUNT
-        has_budget = connection.in_flight_size < congestion.get_receiver_window(connection, path)
+        has_budget = connection.in_flight_size < congestion.get_window(connection, path)
         if payload and is_responsive and has_budget:
             rank, serial = state.view_outgoing(payload).rank, connection.service_serial
-            if path.in_flight_size >= path.window:
-                path.is_limited = True
-            elif path.pacing_time > now:
-                path.is_limited |= congestion.get_pacing_rate(path) < path.max_rate
-                timer = min(timer, path.pacing_time)
+            send_time = congestion.get_send_time(path)
+            if send_time > now:
+                path.is_limited, timer = True, min(timer, send_time)
             elif not selected or (rank, serial) < (selected_rank, selected_serial):
                 selected, selected_rank, selected_serial = address, rank, serial
         address = connection.next_active
@@ -211,11 +218,10 @@ def fill_output(core: Core, now: float) -> float:
         if now >= connection.ack_time:
             _send_ack(core, connection, now)
         if now >= connection.loss_time:
-            recovery.resolve_packets(core, connection, state.view_words(address, 0), 0, now)
+            recovery.resolve_packets(core, connection, state.view_words(address, 0), now)
         if now >= recovery.get_probe_time(connection):
             connection.probe_count += 1
             _send_probe(core, connection, now)
-            recovery.update_charge(connection)
         if connection.first_payload or connection.in_flight_size or connection.ack_time < math.inf:
             previous = address
         else:

@@ -19,7 +19,7 @@ from ltps.tensors.memory import bind_symbol, libc
 HISTORY_WORD_COUNT = 64
 ACK_REDUNDANCY = 4
 """The number of acknowledgments that report each packet."""
-ABANDONED_TAG_COUNT = 64
+MIN_QUEUE_SCALE = 0.3
 BUCKET_COUNT = 256
 MAX_OUTPUT_COUNT = 256
 OUTPUT_BUFFER_SIZE = 3 * 2**16
@@ -28,7 +28,7 @@ MAX_INPUT_COUNT = 1024
 COMPLETION_SIZE = 6
 """Words: the connection, the tag, the buffer, the size, the chunk count and the lost count."""
 MAX_RELEASE_COUNT = 256
-FREE, RECEIVING, COMPLETE, ABANDONED = range(4)
+FREE, RECEIVING, COMPLETE = range(3)
 ABSENT, RECEIVED = range(2)
 """The state of an incoming chunk. A higher one is the point of the parity that it holds."""
 
@@ -51,33 +51,43 @@ class Path(Record):
     is_inter_site: bool
     sender_count: int = 1
     """The processes that share the bottleneck."""
-    window: float
-    in_flight_size: int
+    rate: float
+    """This process's share of the bottleneck, in bytes per second."""
+    mean_rate: float
+    drain_time: float = -math.inf
+    """When the last packet is predicted to leave the queue."""
+    correction_sum: float
+    """Of all corrections of `drain_time`, so that none is applied twice."""
+    sample_send_time: float = -math.inf
     max_rate: float = math.inf
-    pacing_time: float = -math.inf
+    rate_limit_time: float = -math.inf
     min_rtt: float
     """0 until it is measured. Like `network_rtt`, it excludes the receiver's delay."""
     network_rtt: float
-    target_delay: float
-    round_start_time: float = -math.inf
-    round_size: int
+    last_delay: float
+    jitter: float
+    """The mean difference between consecutive queueing delays."""
+    round_start_time: float = math.inf
+    round_sample_count: int
     round_delay_sum: float
-    """Weighted by bytes."""
-    round_lost_size: int
     is_limited: bool
-    """The window or the pacer has delayed data in this round."""
+    """The pacer has delayed data in this round."""
     empty_round_count: int
     is_starting: bool = True
-    """The window doubles in each round with an empty queue, until a queue has been long."""
+    """The rate doubles in each round with an empty queue, until a queue has been long."""
     interval_start_time: float = -math.inf
     interval_size: int
     max_delivery_rate: float
-    loss_delay: float
-    """The mean queueing delay of the datagrams around lost ones."""
+    round_sent_size: int
+    queue_scale: float = MIN_QUEUE_SCALE
+    """Up to 1, a factor of the target delay. Above, it admits noise."""
+    scale_step: float = 1.0
     reduction_time: float = -math.inf
     losses: LossCounts
-    short_queue_losses: LossCounts
-    long_queue_losses: LossCounts
+    random_loss_rate: float = 0.25
+    excess_loss_count: float
+    suspect_losses: LossCounts
+    """Since `excess_loss_count` was last 0."""
 
 
 class Group(Record):
@@ -124,6 +134,8 @@ class SentPacket(Record):
     symbol_index: int
     packet_size: int
     send_time: float
+    predicted_delay: float
+    """Its predicted time in the queue, minus the path's `correction_sum` when it was sent."""
     overtaken_time: float
     """When a later packet was acknowledged, or infinity."""
     is_lost: bool
@@ -171,10 +183,10 @@ class Connection(Record):
     first_packet: int
     last_packet: int
     in_flight_size: int
-    charged_size: int
-    """The part of `in_flight_size` that counts against the path's window."""
     receive_budget: int = 32768
     send_time: float
+    request_time: float = -math.inf
+    """Before this time, it requests an acknowledgment only when it needs one to go on."""
     loss_time: float = math.inf
     reorder_window: float
     probe_count: int
@@ -204,15 +216,11 @@ class Connection(Record):
     highest_arrival_time: float
     ack_time: float = math.inf
     sent_ack_number: int
-    abandoned_number: int
     input_epoch: int = -2
     lowest_numbers: Annotated[Words, int, ACK_REDUNDANCY]
     """For each recent acknowledgment, the lowest number that it was the first to report."""
     history: Annotated[Words, int, HISTORY_WORD_COUNT]
     """A ring with a bit per received packet number."""
-    abandoned_tag_count: int
-    abandoned_tags: Annotated[Words, int, ABANDONED_TAG_COUNT]
-    """A ring of tags that were abandoned before any chunk arrived; -1 is unused."""
     incoming: Annotated[np.ndarray, Incoming, SLOT_COUNT]
 
 

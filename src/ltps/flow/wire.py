@@ -8,7 +8,7 @@ The header is authenticated and the body is also encrypted. Words are little-end
 |0|32-63|The low bits of the packet number. Acknowledgments have their own sequence|
 |1|0-62|The payload's tag; in an acknowledgment, the highest packet number received|
 |2|0-29|The payload's size; 0 in a probe or an acknowledgment|
-|2|30|The phase, which alternates between the payloads of a slot|
+|2|30|The phase, which is 1 for the first payload of a slot, and then alternates|
 |2|31|Requests an immediate acknowledgment|
 |2|32-39|The slot, which the sender reuses once the payload is complete|
 |2|40|Always 1. In a datagram of `ltps.link` it is 0, as bit 40 of the packet number|
@@ -20,14 +20,14 @@ followed by a word that is 1 for an acknowledgment. A repair has a new packet nu
 
 A symbol is a chunk or parity. All symbols of a payload have the size of the body, and the last
 chunk is padded. Chunks form groups of 64, and the index of parity j of group g is
-`chunk_count + 64 * g + j`. A probe has no body, and only elicits an acknowledgment.
+`chunk_count + 64 * g + j`. If the MTU falls, the sender starts an incomplete payload again with
+smaller chunks, in the same slot and phase. A probe has no body, and only elicits an acknowledgment.
 
 |Word of an acknowledgment's body|Field|
 |-|-|
 |0|The arrival time of the highest packet, in ns of the receiver's clock|
 |1|Bits 0-23: µs since then. 24-39: the receiver's number of senders. 40-62: its KiB for each|
-|2|The number of a packet whose payload was abandoned, or 0|
-|3 + i|Bit b is set if packet `64 * (highest // 64 - i) + b` has arrived|
+|2 + i|Bit b is set if packet `64 * (highest // 64 - i) + b` has arrived|
 """
 
 import hashlib
@@ -56,7 +56,7 @@ PROTOCOL_BYTE_OFFSET = 21
 PROBE_DESCRIPTOR = PROTOCOL_FLAG | ACK_REQUEST_FLAG
 ACK_DESCRIPTOR = PROTOCOL_FLAG | 1 << INDEX_SHIFT
 
-ARRIVAL_WORD, RECEIVER_WORD, ABANDONED_WORD, BITMAP_WORD = range(4)
+ARRIVAL_WORD, RECEIVER_WORD, BITMAP_WORD = range(3)
 MAX_BITMAP_WORD_COUNT = 56
 """An acknowledgment fits in the smallest MTU."""
 MAX_HOLD_US, MAX_SENDER_COUNT = 2**24 - 1, 2**16 - 1

@@ -1,0 +1,81 @@
+"""Step times on rate-limited links, as multiples of the link's limit, on a virtual clock."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.transport.flows import SCENARIOS
+from tests.flow.virtual_network import (
+    VirtualNetwork,
+    create_payload,
+    create_scenario_network,
+    run_steps,
+)
+
+REFERENCE = replace(SCENARIOS["reference"], host_count=4, site_count=2)
+
+
+def measure_steps(scenario, step_count=5):
+    network = create_scenario_network(scenario)
+    run_steps(network, scenario, 3)
+    return run_steps(network, scenario, step_count)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        REFERENCE,
+        replace(REFERENCE, loss_percent=0),
+        replace(REFERENCE, loss_percent=20),
+        replace(SCENARIOS["wide-link"], payload_count=200),
+        SCENARIOS["many-senders"],
+        SCENARIOS["incast"],
+        SCENARIOS["long-path"],
+    ],
+    ids=["reference", "lossless", "loss-20", "wide-link", "many-senders", "incast", "long-path"],
+)
+def test_bursts_fill_the_link_without_overflowing_it(scenario):
+    ratios, overflow_share = measure_steps(scenario)
+    assert np.median(ratios) < 1.12
+    assert overflow_share < 0.03
+
+
+def test_short_queue_limits_the_rate():
+    ratios, overflow_share = measure_steps(replace(REFERENCE, buffer_kb=64), 10)
+    assert np.median(ratios) < 1.15
+    assert overflow_share < 0.15
+
+
+def test_sudden_random_loss_does_not_lower_the_rate():
+    network = create_scenario_network(replace(REFERENCE, loss_percent=2))
+    run_steps(network, REFERENCE, 4)
+    scenario = replace(REFERENCE, loss_percent=20)
+    network.faults = create_scenario_network(scenario).faults
+    ratios, _ = run_steps(network, scenario, 6)
+    assert ratios.mean() < 1.2
+
+
+def test_parity_saves_the_round_trips_of_a_tail():
+    scenario = SCENARIOS["one-payload"]
+    assert np.percentile(measure_steps(scenario, 40)[0], 90) < 1.3
+    assert np.median(measure_steps(replace(scenario, error_correction=False), 40)[0]) > 2.5
+
+
+def test_lossless_path_carries_only_chunks():
+    network = VirtualNetwork(rules=[{"delay_ms": 1}])
+    sender, receiver = network.hosts
+    for tag in range(20):
+        sender.send_payload(receiver, tag, create_payload(10 * 1416))
+        network.run_until_idle()
+    assert sender.get_counters().sent_bytes_by_site == {"b": 20 * 10 * 1500}
+
+
+def test_site_rate_is_divided_among_the_senders():
+    network = VirtualNetwork("aab", site_rate_mbit=80)
+    *senders, receiver = network.hosts
+    start_time = network.now
+    for sender in senders:
+        sender.send_payload(receiver, 1, create_payload(1_416_000))
+    network.run_until_idle()
+    assert network.now - start_time == pytest.approx(0.3, rel=0.05)
