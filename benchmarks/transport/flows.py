@@ -5,11 +5,13 @@ its payloads at the same time, and the step's time is that of the last delivery 
 """
 
 import argparse
+import contextlib
 import dataclasses
 import itertools
 import json
 import multiprocessing
 import os
+import socket
 import time
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -49,6 +51,8 @@ class Scenario:
     handler_ms: float = 0
     """The computation for each delivered payload, during which the transport does not run."""
     error_correction: bool = True
+    has_tcp_flow: bool = False
+    """A CUBIC flow from host 0 to host 1 competes after the warm-up."""
 
     def list_destinations(self, index: int) -> list[int]:
         """With one site, all send to host 0. Otherwise all send to all hosts of other sites."""
@@ -74,6 +78,7 @@ SCENARIOS = {
     "many-senders": Scenario(16, 2, 50_000, 4, 0.25, 2, site_mbit=1000, mtu=9000, delay_ms=1.5),
     "incast": Scenario(22, 1, 60_000, 10, 0.2, 2, host_mbit=1000, mtu=9000),
     "long-path": Scenario(2, 2, 500_000, 16, 0.5, 1, site_mbit=400, mtu=9000, delay_ms=25),
+    "tcp": Scenario(2, 2, 100_000, 20, 0.3, site_mbit=200, buffer_kb=2500, has_tcp_flow=True),
     "unlimited": Scenario(2, 2, 64_000, 500, 0.15, mtu=9000),
 }
 
@@ -137,6 +142,27 @@ def run_host(scenario: Scenario, testbed: Testbed, index: int, pipe: Connection)
     pipe.send((node.end_times, node.delivery_count, time.process_time() - start_cpu_s))
 
 
+def measure_tcp_mbit(testbed: Testbed, start_time: float, end_time: float) -> float:
+    """Return the goodput of a CUBIC flow. Moves the calling process to host 0."""
+    enter_namespace(testbed, 1)
+    listener = socket.create_server((testbed.get_address(1), 0))
+    enter_namespace(testbed, 0)
+    sender = socket.socket()
+    sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    sender.connect(listener.getsockname())
+    receiver, size = listener.accept()[0], 0
+    sender.setblocking(False)
+    receiver.setblocking(False)
+    time.sleep(max(start_time - time.monotonic(), 0))
+    while time.monotonic() < end_time:
+        with contextlib.suppress(BlockingIOError):
+            sender.send(bytes(2**20))
+        with contextlib.suppress(BlockingIOError):
+            size += len(receiver.recv(2**22))
+        time.sleep(0.001)
+    return size * 8e-6 / (end_time - start_time)
+
+
 def run_scenario(scenario: Scenario, step_count: int) -> dict[str, float]:
     names = "host_count", "site_count", "site_mbit", "host_mbit", "buffer_kb", "mtu"
     options = {name: getattr(scenario, name) for name in names}
@@ -155,6 +181,11 @@ def run_scenario(scenario: Scenario, step_count: int) -> dict[str, float]:
         start_times[-1] += 0.5
         for pipe in pipes:
             pipe.send((peers, start_times.tolist()))
+        tcp_results = {}
+        if scenario.has_tcp_flow:
+            with context.Pool(1) as pool:
+                arguments = testbed, start_times[WARMUP_STEP_COUNT], start_times[-2]
+                tcp_results["tcp_mbit"] = pool.apply(measure_tcp_mbit, arguments)
         end_times, delivery_counts, cpu_times = zip(*(pipe.recv() for pipe in pipes), strict=True)
         counters = testbed.read_counters()
     pair_count = sum(len(scenario.list_destinations(index)) for index in range(len(pipes)))
@@ -171,6 +202,7 @@ def run_scenario(scenario: Scenario, step_count: int) -> dict[str, float]:
         "bytes_ratio": counters["offered_bytes"] / (payload_count * scenario.payload_size),
         "overflow_percent": 100 * counters["queue_dropped_packets"] / counters["offered_packets"],
         "undelivered_count": payload_count - sum(delivery_counts),
+        **tcp_results,
     }
 
 

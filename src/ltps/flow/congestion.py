@@ -18,7 +18,9 @@ INITIAL_LOCAL_RATE = 20e6
 _MIN_RATE = 10_000.0
 _QUEUE_SIZE = 80_000
 """The bytes that all senders of a bottleneck together keep in its queue."""
-_MAX_NOISE_S = 0.004
+_COMPETING_SHARE = 0.6
+"""Of a link, what all senders together keep behind a queue that TCP fills."""
+_MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
 _RATE_GAIN = 0.4
 _DOUBLING_ROUND_COUNT = 16
 """After so many rounds with an empty queue, the rate doubles in each."""
@@ -35,8 +37,15 @@ _QUANTUM_S = 0.001
 def _get_target_delay(path: Path) -> float:
     """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
     delay = _QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
-    noise_s = min(2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
+    noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
     return max(delay, delay / 2 + noise_s)
+
+
+@jitable
+def _get_min_rate(path: Path) -> float:
+    """Return the rate that does not yield to delay. Alone, it cannot build a queue."""
+    flow_count = max(path.sender_count, path.local_peer_count)
+    return max(_COMPETING_SHARE * path.max_delivery_rate / flow_count, _MIN_RATE)
 
 
 @jitable
@@ -106,7 +115,7 @@ def _finish_round(path: Path, now: float) -> None:
         if path.empty_round_count:
             progress = 1.0 if path.is_starting else path.empty_round_count / _DOUBLING_ROUND_COUNT
             growth = max(growth, min(progress**2, 1.0))
-        path.rate = min(max(path.rate * (1 + growth), _MIN_RATE), path.max_rate)
+        path.rate = min(max(path.rate * (1 + growth), _get_min_rate(path)), path.max_rate)
         path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
     grow_queue_scale(path)
     path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
@@ -116,8 +125,7 @@ def _finish_round(path: Path, now: float) -> None:
 @jitable
 def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
-    # Behind a queue that TCP keeps long, all senders together still take half of the link.
-    yielding_share = 1 - path.max_delivery_rate / (2 * path.sender_count * path.rate)
+    yielding_share = 1 - _get_min_rate(path) / path.rate
     delay = min(queue_delay, max(queue_delay * yielding_share, 2 * _get_target_delay(path)))
     if packet.send_time >= path.sample_send_time:
         error = delay - packet.predicted_delay - path.correction_sum

@@ -135,6 +135,7 @@ def handle_ack(
     path, word = view_path(connection.path), body[wire.RECEIVER_WORD]
     connection.receive_budget = max(word >> wire.BUDGET_SHIFT, 1) << 10
     if not path.is_inter_site:
+        path.local_peer_count = max(core.sender_count, core.previous_sender_count)
         path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
     address = connection.first_packet
     while address and view_packet(address).number < highest:

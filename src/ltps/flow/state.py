@@ -51,6 +51,8 @@ class Path(Record):
     is_inter_site: bool
     sender_count: int = 1
     """The processes that share the bottleneck."""
+    local_peer_count: int
+    """Of a local path: the peers that share this process's own port, if that is the bottleneck."""
     rate: float
     """This process's share of the bottleneck, in bytes per second."""
     mean_rate: float
