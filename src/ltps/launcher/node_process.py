@@ -36,6 +36,9 @@ from ltps.logs.control_events import ProcessStarted
 from ltps.logs.event_log import EventWriter
 from ltps.logs.exchange_events import StepClosed, WorkerStep
 
+if is_bucket_exchange_selected():
+    import ltps.flow.flow_socket  # noqa: F401  Loads its kernels once, before the fork.
+
 FAULT_POLL_INTERVAL_S = 0.02
 
 
