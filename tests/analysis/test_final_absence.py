@@ -1,6 +1,6 @@
 """A worker that restarts too late to compute another step, on the simulated clock."""
 
-from ltps.analysis.status import count_batches, count_logged_skips
+from ltps.analysis.status import count_batches, count_skipped_batches
 from ltps.coordinator.readers import ReaderTracker
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from tests.analysis.synthetic_job import summarize_records
@@ -26,4 +26,16 @@ def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step(
     for records in [earlier, *result.records], [*result.records, earlier]:
         summary = summarize_records(records)
         assert count_batches(summary)[1] == counts
-        assert count_logged_skips(summary) == skipped["step_count"]
+        assert summary.data.partitions[1].restart_count == skipped["step_count"]
+
+
+def test_total_counts_the_batches_of_a_worker_that_logs_nothing_after_its_loss():
+    settings = {"job.step_count": 40, "sync.loss_limit": 0.6, "data.scope": "worker"}
+    faults = [Fault("kill", "worker:1", delay_s=0.1)]
+    records = run_scenario(Scenario(config=create_config(settings), faults=faults)).records
+    trained_count = sum(
+        item["event"] == "worker_step" and item["partition"] == 1 for item in records
+    )
+    summary = summarize_records([item for item in records if item["event"] != "batches_skipped"])
+    assert count_skipped_batches(summary) >= 40 - trained_count > 0
+    assert count_skipped_batches(summary) == count_batches(summary)[1].skipped_count

@@ -10,7 +10,6 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from ltps.config.loading import ConfigError
 from ltps.exchange.assignment import ExitCode
-from ltps.torch.data import function_replay
 from tests.support.scripts import SINGLE_WORKER, write_job
 from tests.training.scripted_client import ScriptedClient
 from tests.training.test_loader_positions import open_trainer
@@ -134,9 +133,7 @@ def test_fields_that_describe_the_process_are_ignored(kind, faults):
     assert train_runs(kind, load_sample, faults) == EXPECTED_IDS
 
 
-def test_function_is_compared_in_the_batches_of_absent_workers(monkeypatch):
-    monkeypatch.setattr(function_replay, "_BLOCK_BYTES", 4 * function_replay._CALL.size)
-
+def test_function_is_compared_in_the_batches_of_absent_workers():
     def resume_job(changed_call):
         client, changes = ScriptedClient({10: "step_count"}, worker_count=2), [None, changed_call]
         client.get_partition = lambda step: step % 2
@@ -152,7 +149,7 @@ def test_function_is_compared_in_the_batches_of_absent_workers(monkeypatch):
         return client.run_script(run_script)
 
     assert len(resume_job((0, 3))) == 12  # No worker has trained it.
-    for call in (1, 3), (1, 9):
+    for call in (1, 5), (1, 9):
         with pytest.raises(ConfigError, match="load_batch now returns another batch"):
             resume_job(call)
 

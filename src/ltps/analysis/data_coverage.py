@@ -63,8 +63,8 @@ class PartitionCounts(msgspec.Struct, array_like=True):
     eviction_steps: set[tuple[int, int]] = set()
     """The generation and the step that a hop had open, and lacked, when it dropped the worker."""
 
-    def add_restart(self, event: BatchesSkipped) -> int:
-        """Return the number of new steps. A successor that pushed none repeats a `first_step`."""
+    def add_restart(self, event: BatchesSkipped) -> None:
+        """Count the new steps. A successor that pushed none repeats a `first_step`."""
         step_count = event.step_count
         if (generation := event.generation) is not None:
             start, stop = event.first_step, event.first_step + step_count
@@ -75,7 +75,6 @@ class PartitionCounts(msgspec.Struct, array_like=True):
             self.restart_ranges.append((generation, start, stop))
             step_count = stop - start
         self.restart_count += step_count
-        return step_count
 
     def add_end(self, generation: int, step: int) -> None:
         self.end_steps[generation] = min(step, self.end_steps.get(generation, step))
@@ -149,12 +148,8 @@ class PartitionCounts(msgspec.Struct, array_like=True):
         self.displaced_count -= 1
         read.displaced_count += 1
 
-    def count_recomputed_skips(self, restored_steps: dict[int, int]) -> int:
-        """Return the part of `restart_count` that rollbacks have undone."""
-        return _count_steps_from(self.restart_ranges, restored_steps)
-
     def discard_recomputed_steps(self, restored_steps: dict[int, int]) -> None:
-        self.restart_count -= self.count_recomputed_skips(restored_steps)
+        self.restart_count -= _count_steps_from(self.restart_ranges, restored_steps)
         displaced_count = self.displaced_steps.count_steps_from(restored_steps)
         displaced_count -= self.substituted_steps.count_steps_from(restored_steps)
         self.displaced_count -= displaced_count
@@ -281,7 +276,7 @@ def describe_unread_partitions(event: ReadersChanged) -> str:
     return f"{count} partitions in site {format_names(sites)} have no reader"
 
 
-def describe_uneven_data(partitions: list[BatchCounts], min_skipped_count: int) -> list[str]:
+def describe_uneven_data(partitions: list[BatchCounts]) -> list[str]:
     sites = _select_outliers(sum_by_site(partitions))
     problems = [
         f"the data was uneven: site {site.site} skipped {site.skipped_fraction:.1%} of its batches"
@@ -293,7 +288,7 @@ def describe_uneven_data(partitions: list[BatchCounts], min_skipped_count: int) 
             f"the data was uneven: up to {max(p.skipped_fraction for p in outliers):.1%} of the "
             f"batches of partition {format_names(str(p.partition) for p in outliers)} were skipped"
         )
-    skipped_count = max(min_skipped_count, sum(p.skipped_count for p in partitions))
+    skipped_count = sum(p.skipped_count for p in partitions)
     total = BatchCounts("", None, sum(p.trained_count for p in partitions), skipped_count)
     if total.skipped_fraction > MAX_HEALTHY_SKIPPED_FRACTION:
         problems.append(

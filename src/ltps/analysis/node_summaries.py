@@ -8,6 +8,7 @@ from ltps.analysis.series import StepSet
 from ltps.logs import control_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import TransportCounters
+from ltps.logs.training_events import PositionRestored, PositionRestoring
 
 
 class ProcessSummary(msgspec.Struct):
@@ -23,6 +24,8 @@ class ProcessSummary(msgspec.Struct):
     """Whether a worker's `step` may have been its last."""
     estimated_step_count: int = 0
     script_failure: str | None = None
+    position_restore: PositionRestoring | PositionRestored | None = None
+    """The latest such event since its last step."""
     stalled_ms: float = 0.0
     """The time for which a worker process did not run since its last step."""
     paused_ms: float = 0.0

@@ -13,7 +13,12 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from ltps.analysis.bias import BiasFinding
-from ltps.analysis.status import JobStatus, get_active_degraded_links, rank_links
+from ltps.analysis.status import (
+    JobStatus,
+    count_skipped_batches,
+    get_active_degraded_links,
+    rank_links,
+)
 from ltps.analysis.summary import JobSummary
 
 DEFAULT_SCRAPE_INTERVAL_S = 15.0
@@ -31,6 +36,7 @@ class MetricsServer(Collector):
         self._scrape_time: float | None = None
         self._scrape_interval_s = DEFAULT_SCRAPE_INTERVAL_S
         self._training_start_time: float | None = None
+        self._skipped_batch_count = 0
         registry = CollectorRegistry()
         registry.register(self)
         self._server, _ = start_http_server(port, host, registry)
@@ -48,8 +54,11 @@ class MetricsServer(Collector):
         now = time.monotonic()
         if self._training_start_time is None and status.state == "running":
             self._training_start_time = now
+        training_s = now - (self._training_start_time or now)
+        # A rollback recomputes skipped batches, but Prometheus takes any decrease for a reset.
+        self._skipped_batch_count = max(self._skipped_batch_count, count_skipped_batches(summary))
         self._metrics = [
-            *_build_job_metrics(summary, status, now - (self._training_start_time or now)),
+            *_build_job_metrics(summary, status, training_s, self._skipped_batch_count),
             *_build_labelled_metrics(summary, status, findings),
         ]
         self._is_scraped = threading.Event()
@@ -100,7 +109,7 @@ def _build_metric(
 
 
 def _build_job_metrics(
-    summary: JobSummary, status: JobStatus, training_s: float
+    summary: JobSummary, status: JobStatus, training_s: float, skipped_batch_count: int
 ) -> Iterator[Metric]:
     deadline_ms = summary.get_setting("sync", "step_deadline_ms")
     interval_s = summary.get_setting("checkpoint", "interval_s")
@@ -122,7 +131,7 @@ def _build_job_metrics(
         ("steps_total", "Executed steps, repeated ones included.", summary.closed_steps.count),
         ("deadline_misses_total", "Steps that missed the deadline.", status.deadline_miss_count),
         ("delayed_steps_total", "Steps delayed by the loss limit.", status.delayed_step_count),
-        ("skipped_batches_total", "Batches that workers skipped.", summary.skipped_batch_count),
+        ("skipped_batches_total", "Batches that workers skipped.", skipped_batch_count),
         ("sent_chunks_total", "Gradient chunks sent.", summary.sent_chunk_count),
         ("retransmitted_chunks_total", "Chunks sent again.", summary.retransmitted_chunk_count),
         ("computed_blocks_total", "Gradient blocks computed.", summary.computed_block_count),

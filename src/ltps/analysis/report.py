@@ -17,8 +17,8 @@ from ltps.analysis.status import (
     LinkStatus,
     compute_breakdown,
     count_batches,
-    count_logged_skips,
     count_recomputed_steps,
+    count_skipped_batches,
     find_bias,
     get_job_state,
     list_incidents,
@@ -175,7 +175,7 @@ def build_report(
         deadline_miss_count=summary.deadline_misses.count,
         unhealthy_worker_step_count=summary.unhealthy_worker_step_count,
         delayed_step_count=summary.delayed_steps.count,
-        skipped_batch_count=count_logged_skips(summary),
+        skipped_batch_count=count_skipped_batches(summary),
         gradient_retransmit_fraction=divide_or_zero(
             summary.retransmitted_chunk_count, summary.sent_chunk_count
         ),

@@ -12,12 +12,14 @@ from ltps.analysis.degraded_links import DegradedLink, describe_degraded_links
 from ltps.analysis.delivery import DeliverySeries, parse_link
 from ltps.analysis.incidents import Incident, assign_costs
 from ltps.analysis.killed_hosts import find_killed_hosts
+from ltps.analysis.node_summaries import ProcessSummary
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.series import divide_or_zero
 from ltps.analysis.step_breakdown import StepBreakdown, StepSample, build_breakdown
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.exchange.assignment import ExitCode
+from ltps.logs.training_events import PositionRestored, PositionRestoring
 
 STATUS_FILE_NAME = "status.json"
 MAX_STATUS_AGE_S = 3.0
@@ -37,6 +39,8 @@ class NodeStatus(msgspec.Struct):
     data_directory: str
     host: str
     state: Literal["running", "lost", "exited"]
+    activity: str | None = None
+    """What a running worker does before its first step of the generation."""
 
 
 class LinkStatus(msgspec.Struct):
@@ -126,14 +130,8 @@ def count_batches(summary: JobSummary) -> list[BatchCounts]:
     return summary.data.count_batches(stop_steps, lost_counts, _find_restored_steps(summary))
 
 
-def count_logged_skips(summary: JobSummary) -> int:
-    """Count the batches that workers logged as skipped, unless recomputed or past the end."""
-    steps, partitions = _find_restored_steps(summary), summary.data.partitions.values()
-    return summary.skipped_batch_count - sum(
-        item.count_recomputed_skips(steps)
-        + item.count_steps_without_batch(item.restart_ranges, steps, len(partitions))
-        for item in partitions
-    )
+def count_skipped_batches(summary: JobSummary) -> int:
+    return sum(item.skipped_count for item in count_batches(summary))
 
 
 def count_steps_after_end(summary: JobSummary, index: int) -> int:
@@ -198,6 +196,18 @@ def rank_links(series: DeliverySeries) -> list[LinkStatus]:
     return sorted(links, key=lambda link: -link.loss_fraction)
 
 
+def _describe_restore(summary: JobSummary, worker: ProcessSummary) -> str | None:
+    match worker.position_restore:
+        case PositionRestoring(is_replay=True) as event:
+            return f"reading its source again up to batch {event.batch_index}"
+        case PositionRestoring():
+            return "returning to its data position"
+        case PositionRestored():
+            return "waiting for its first step"
+    is_restored = summary.generation > 1 and worker.generation < 0
+    return "running its script up to the restored step" if is_restored else None
+
+
 def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
     nodes: dict[tuple[str, int], NodeStatus] = {}
     for process in sorted(summary.processes.values(), key=lambda process: process.start_time):
@@ -212,6 +222,8 @@ def _list_nodes(summary: JobSummary, is_active: bool) -> list[NodeStatus]:
             node.state = "lost"
         elif header.is_end_of_log or not is_active:
             node.state = "exited"
+        elif role == "worker":
+            node.activity = _describe_restore(summary, process)
     return [nodes[key] for key in sorted(nodes)]
 
 
@@ -235,6 +247,7 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
     links = rank_links(summary.recent_delivery)
     evaluation_step = max(summary.evaluations, default=None)
     warnings = describe_degraded_links(get_active_degraded_links(summary))
+    warnings += summary.fingerprints.describe_identical_partitions()
     if wait_reason:
         warnings.insert(0, wait_reason)
     incidents = [incident for incident in list_incidents(summary, is_alive) if incident.lost_time_s]

@@ -23,6 +23,7 @@ from ltps.analysis.delivery import (
     create_recent_delivery,
     format_link,
 )
+from ltps.analysis.identical_partitions import PartitionFingerprints
 from ltps.analysis.incidents import StepHistory, describe_incident
 from ltps.analysis.launches import LaunchSummary
 from ltps.analysis.node_summaries import GenerationSize, ProcessSummary, ShardSummary
@@ -48,10 +49,13 @@ from ltps.logs.training_events import (
     BatchExpired,
     BatchMissing,
     DataEnded,
+    FirstBatchesRead,
     IdleStep,
     MetricsLogged,
     OverlapMeasured,
     PartitionEnded,
+    PositionRestored,
+    PositionRestoring,
     ReadersChanged,
     ScriptFailed,
     StepCountEstimated,
@@ -118,10 +122,10 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     shutdown_block_counts: dict[int, int] = {}
     """By generation: the part of `discarded_block_counts` with the reason "shutdown"."""
     restore_discards: RestoreDiscards = field(default_factory=RestoreDiscards)
-    skipped_batch_count: int = 0
     malformed_event_count: int = 0
 
     data: DataAccount = field(default_factory=DataAccount)
+    fingerprints: PartitionFingerprints = field(default_factory=PartitionFingerprints)
     step_history: StepHistory = field(default_factory=StepHistory)
     step_samples: StepSamples = field(default_factory=StepSamples)
     overlap: OverlapSummary = field(default_factory=OverlapSummary)
@@ -234,12 +238,18 @@ class JobSummary(LaunchSummary, msgspec.Struct):
 
         match event:
             case exchange_events.WorkerStep():
+                process.position_restore = None
                 self._add_worker_step(process, event)
             case exchange_events.StepClosed():
                 self._add_closed_step(process, event)
                 self.overlap.add_closed_step(event)
             case MetricsLogged():
                 self.add_metrics(event, header.time)
+                self.fingerprints.add_metrics(parse_node_index(header.node), event)
+            case FirstBatchesRead():
+                self.fingerprints.add_batches(event)
+            case PositionRestoring() | PositionRestored():
+                process.position_restore = event
             case control_events.ScoresSuperseded():
                 self.scores_superseded_time = max(self.scores_superseded_time, header.time)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
@@ -269,7 +279,6 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self.data.get_partition(event.worker_index).add_dropped_worker(event)
             case BatchExpired():
                 self._get_partition(process).count_expired_batch()
-                self.skipped_batch_count += 1
             case BatchMissing():
                 self.data.get_partition(event.partition).missing_steps.add(event.step)
             case PartitionEnded():
@@ -278,7 +287,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case DataEnded():
                 self._get_partition(process).add_end(event.generation, event.step)
             case BatchesSkipped():
-                self.skipped_batch_count += self._get_partition(process).add_restart(event)
+                self._get_partition(process).add_restart(event)
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
             case ModelNotice():
@@ -521,7 +530,6 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 )
 
     def _add_skipped_steps(self, worker: str, event: exchange_events.StepsSkipped) -> None:
-        self.skipped_batch_count += event.step_count
         for step in range(event.first_step, event.first_step + event.step_count):
             self.delivery.worker_steps.add_pair(step, worker, 1, 1)
             if event.generation == self.generation:

@@ -136,6 +136,8 @@ def render_status(status: JobStatus) -> RenderableType:
         for link in status.worst_links
         if link.loss_fraction
     ]
+    activities = Counter(node.activity for node in status.nodes if node.activity)
+    restores = [f"{count} of {node_counts['worker']}: {name}" for name, count in activities.items()]
     has_reason = status.reason and status.state != "finished"
     finish_time = status.projected_finish_time
     fields: list[tuple[str, RenderableType]] = [
@@ -148,6 +150,7 @@ def render_status(status: JobStatus) -> RenderableType:
         ("Deadline misses", str(status.deadline_miss_count)),
         ("Delayed steps", str(status.delayed_step_count)),
         ("Running nodes", ", ".join(nodes) if status.is_active else ""),
+        ("Restoring workers", "\n".join(truncate_items(restores))),
         ("Lost nodes", ", ".join(truncate_items(lost_nodes))),
         ("Incidents", "\n".join(incidents)),
         ("Worst links", "\n".join(links) or "no loss in the last 60 steps"),

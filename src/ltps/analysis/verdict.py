@@ -20,8 +20,8 @@ from ltps.analysis.series import divide_or_zero
 from ltps.analysis.status import (
     JobState,
     count_batches,
-    count_logged_skips,
     count_recomputed_steps,
+    count_skipped_batches,
     get_active_degraded_links,
 )
 from ltps.analysis.summary import JobSummary
@@ -104,7 +104,7 @@ def build_verdict(
             problems.append(problem)
         if summary.model_step not in (None, summary.saved_step):
             headline += f"; the model is the best checkpoint, step {summary.model_step}"
-    if skipped_count := sum(item.skipped_count for item in count_batches(summary)):
+    if skipped_count := count_skipped_batches(summary):
         headline += f"; batches skipped: {skipped_count}"
     if state == "running" and (wait_reason := summary.describe_wait()):
         problems.insert(0, wait_reason)
@@ -188,7 +188,8 @@ def _list_training_problems(summary: JobSummary) -> list[str]:
     lost_fraction = _compute_lost_fraction(summary)
     if lost_fraction > MAX_HEALTHY_DISCARDED_FRACTION:
         problems.append(f"{lost_fraction:.1%} of the gradient was lost and never compensated")
-    problems += describe_uneven_data(count_batches(summary), count_logged_skips(summary))
+    problems += describe_uneven_data(count_batches(summary))
+    problems += summary.fingerprints.describe_identical_partitions()
     if summary.evaluations:
         values = summary.evaluations[max(summary.evaluations)]
         if names := [name for name, value in values.items() if value is None]:

@@ -87,6 +87,29 @@ class BatchMissing(Event, tag="batch_missing"):
     step: int
 
 
+class FirstBatchesRead(Event, tag="first_batches_read"):
+    """The CRC of the first three batches that a script takes from a source, the last in `step`."""
+
+    partition: int
+    step: int
+    crc: int
+    is_index_batch: bool
+    """Whether a batch is only an integer or a vector of them."""
+
+
+class PositionRestoring(Event, tag="position_restoring"):
+    """A worker starts to return to `batch_index` of its pass, or to that step of a function."""
+
+    batch_index: int
+    is_replay: bool
+    """Whether it reads all earlier batches again."""
+
+
+class PositionRestored(Event, tag="position_restored"):
+    loaded_batch_count: int
+    duration_ms: float
+
+
 class ReadersChanged(Event, tag="readers_changed"):
     """The coordinator's view of the unfinished partitions, until the generation's next such event.
 

@@ -164,6 +164,21 @@ def compute_field_crcs(batch: Any) -> tuple[int, ...]:
     return tuple(zlib.crc32(array.data) for array in (varying or arrays)[: 2 * _FIELD_COUNT])
 
 
+def describe_first_rows(batch: Any) -> tuple[tuple[int, int], ...]:
+    """Return the size of each field, and the CRC of its first row."""
+    arrays = _list_arrays(batch)[:_FIELD_COUNT]
+    return tuple((array.size, zlib.crc32(array[0].data)) for array, _ in arrays)
+
+
+def is_index_batch(batch: Any) -> bool:
+    """Return whether `batch` is only an integer or a vector of them."""
+    arrays = _list_arrays(batch)
+    if len(arrays) != 1:
+        return False
+    values, names = arrays[0]
+    return values.dtype.kind in "iu" and values.shape[1] == 1 and names is None
+
+
 def has_other_samples(
     saved: Collection[int],
     actual: Collection[int],

@@ -15,8 +15,10 @@ from ltps.logs.training_events import BatchMissing, PartitionEnded
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import get_plain_name
 from ltps.torch.data.batch_copy import UncopyableBatchError, copy_batch
+from ltps.torch.data.data_events import FirstBatches
 from ltps.torch.data.function_replay import FunctionVerifier
 from ltps.torch.model.remote_table import RemoteTable
+from ltps.torch.restore.random_state import GeneratorSet, States, select_changed
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE, StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
@@ -31,6 +33,8 @@ class Batch:
     """The sorted unique ids by table, once they are computed."""
     id_tensors: dict[str, list[Any]] = field(default_factory=dict)
     """What `get_ids` returned, by table."""
+    random_states: States = field(default_factory=dict)
+    """Of a function's sampled batch: the generators that the call drew from, before that call."""
     prefetched_step: int | None = None
     prediction: tuple[int, dict[str, Ids]] | None = None
     """The step for which predicted rows are requested, and their ids by table."""
@@ -77,6 +81,7 @@ class FunctionSource:
         self.verifier = FunctionVerifier(
             self._call_function, client, worker_index, compute_input_crc(client.config)
         )
+        self._first_batches = FirstBatches(client)
         self._load_batch = load_batch
         self._client = client
         self._worker_index = worker_index
@@ -101,7 +106,8 @@ class FunctionSource:
             )
         self._is_batch_taken, batch = True, self._get_batch(step)
         if batch:
-            self.verifier.add_batch(batch.partition, step, batch.value)
+            self.verifier.add_batch(batch.partition, step, batch.value, batch.random_states)
+            self._first_batches.add_batch(self._worker_index, step, batch.value)
             self.has_skipped_batches |= batch.partition != self._worker_index
         return batch
 
@@ -144,6 +150,8 @@ class FunctionSource:
 
     def _load_once(self, partition: int, step: int) -> Batch | None:
         if (partition, step) not in self._batches:
+            is_sampled, generators = self.verifier.log.samples.is_selected(step), GeneratorSet()
+            states = generators.get_states() if is_sampled else {}
             try:
                 value = self._call_function(partition, step)
             except StopIteration:
@@ -158,7 +166,8 @@ class FunctionSource:
                     value = copy_batch(value)
                 except UncopyableBatchError:
                     self._uncopied_key = partition, step
-                self._batches[partition, step] = Batch(value, partition)
+                states = states and select_changed(states, generators.get_states())
+                self._batches[partition, step] = Batch(value, partition, random_states=states)
         return self._batches[partition, step]
 
     def _log_partition_end(self, partition: int, missing_step: int) -> None:

@@ -1,68 +1,37 @@
-"""Compares the batches of a `load_batch` function with those that were trained."""
+"""Compares a sample of a `load_batch` function's batches with those that were trained."""
 
 import contextlib
 import dataclasses
-import struct
-import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 from ltps.config.loading import ConfigError
-from ltps.torch.data.batch_digest import (
-    REPLAY_ADVICE,
-    Digest,
-    compute_field_crcs,
-    has_other_samples,
-    parse_digest,
-)
+from ltps.logs.table_events import ModelNotice
+from ltps.torch.data.batch_digest import REPLAY_ADVICE, compute_field_crcs, parse_digest
+from ltps.torch.data.batch_samples import BatchSample, BatchSamples, parse_samples
+from ltps.torch.data.data_events import log_restore
 from ltps.torch.restore.random_state import GeneratorSet
 from ltps.worker.client import WorkerClient
 
 BatchRecord = tuple[Any, ...]
-"""Part of the checkpoint format: the worker count, a step, and its batch's field CRCs and Digest.
+"""One batch, as earlier releases saved it: the worker count, a step, the field CRCs and a Digest.
 Up to release 0.3, the first is the result of `compute_input_crc`, and there is no Digest."""
-
-_Calls = Iterable[tuple[int, int]]
-"""The partition and the step of each."""
-
-_RECORD_INTERVAL = 16
-_CALL = struct.Struct("<ii")
-"""A partition, and the difference between its step and that of the previous call."""
-_BLOCK_BYTES = 1024 * _CALL.size
 
 
 @dataclasses.dataclass(frozen=True)
 class BatchLog:
-    """Of all batches that a worker has taken. Part of the checkpoint format."""
+    """Of the batches that a worker has taken. Part of the checkpoint format."""
 
     worker_count: int
     launch_id: str | None
-    """Of the launch that has last trained or compared all of them."""
-    last_step: int = 0
-    blocks: tuple[bytes, ...] = ()
-    """Compressed `_CALL` records, which `latest_calls` follows."""
-    latest_calls: bytes = b""
-    digest: Digest = dataclasses.field(default_factory=Digest)
-
-    def add_batch(self, partition: int, step: int, batch: Any) -> "BatchLog":
-        blocks, calls = (
-            self.blocks,
-            self.latest_calls + _CALL.pack(partition, step - self.last_step),
-        )
-        if len(calls) == _BLOCK_BYTES:
-            blocks, calls = (*blocks, zlib.compress(calls)), b""
-        digest = self.digest.add_batch(batch)
-        return BatchLog(self.worker_count, self.launch_id, step, blocks, calls, digest)
-
-    def generate_calls(self) -> _Calls:
-        step = 0
-        for block in (*map(zlib.decompress, self.blocks), self.latest_calls):
-            for partition, difference in _CALL.iter_unpack(block):
-                yield partition, (step := step + difference)
+    """Of the launch that has last trained or compared all of `samples`."""
+    samples: BatchSamples = dataclasses.field(default_factory=BatchSamples)
 
 
 class FunctionVerifier:
-    """Each restore compares one recent batch. The first of a launch compares all of them."""
+    """Each restore compares one recent batch. The first of a launch compares the whole sample."""
+
+    record: BatchRecord | None = None
 
     def __init__(
         self,
@@ -71,102 +40,129 @@ class FunctionVerifier:
         worker_index: int,
         input_crc: int,
     ) -> None:
-        self.record: BatchRecord | None = None
-        """Of a recent batch of this worker's own partition."""
-        self._empty_log = BatchLog(client.config.cluster.worker_count, client.get_launch_id())
-        self.log = self._empty_log
-        self._verified_log: BatchLog | None = None
+        self.log = BatchLog(client.config.cluster.worker_count, client.get_launch_id())
         self._load_batch = load_batch
+        self._client = client
         self._worker_index = worker_index
         self._input_crc = input_crc
+        self._generators = GeneratorSet()
 
-    def add_batch(self, partition: int, step: int, batch: Any) -> None:
-        self.log = self.log.add_batch(partition, step, batch)
-        is_due = self.record is None or step >= self.record[1] + _RECORD_INTERVAL
-        if is_due and partition == self._worker_index:
-            digest = dataclasses.asdict(Digest().add_batch(batch))
-            self.record = self.log.worker_count, step, compute_field_crcs(batch), digest
+    def add_batch(self, partition: int, step: int, batch: Any, states: dict[str, Any]) -> None:
+        """`states` are those of the generators that its load drew from, before that load."""
+        if self.log.samples.is_selected(step):
+            samples = self.log.samples.add_batch(step, partition, batch, states)
+            self.log = dataclasses.replace(self.log, samples=samples)
 
     def verify_function(
         self, step: int, record: BatchRecord | None, log_values: dict[str, Any] | None
     ) -> None:
         """Refuse a function that would not continue the earlier run's data at `step`."""
-        empty = log = self._empty_log
-        self._verify_record(step, record)
-        if log_values and log_values["worker_count"] == empty.worker_count:
-            values: dict[str, Any] = log_values | {"digest": parse_digest(log_values["digest"])}
-            log = BatchLog(**values)
-        if log.launch_id != empty.launch_id and log != self._verified_log:
-            self._verify_calls(step, log.generate_calls, log.digest, is_same_launch=False)
-            self._verified_log = log
-        elif self.record and (saved := parse_digest(self.record[3] if self.record[3:] else None)):
-            calls = [(self._worker_index, self.record[1])]
-            saved = dataclasses.replace(saved, varying_fields=log.digest.varying_fields)
-            if not self._draws_random_numbers(self.record[1]):  # One batch may not show where.
-                self._verify_calls(step, lambda: calls, saved, is_same_launch=True)
-        digest = log.digest.enter_process()
-        self.log = dataclasses.replace(log, launch_id=empty.launch_id, digest=digest)
-
-    def _verify_calls(
-        self, step: int, list_calls: Callable[[], _Calls], saved: Digest, is_same_launch: bool
-    ) -> None:
-        """Refuse a changed field, unless it also changes with other random numbers."""
-        actual = self._replay_calls(list_calls())
-        ignored = saved.find_process_fields(actual, is_same_launch)
-        if fields := saved.find_changed_fields(actual) - ignored:
-            fields -= actual.find_changed_fields(self._replay_calls(list_calls(), is_reseeded=True))
-        if fields:
+        saved = self._parse_log(record, log_values or {})
+        is_same_launch = saved.launch_id == self.log.launch_id
+        samples = BatchSamples(saved.samples.items[-1:]) if is_same_launch else saved.samples
+        with (
+            log_restore(self._client, step, is_replay=False),
+            self._generators.substitute_states(self._generators.get_states()),
+        ):
+            self._require_determinism(step, samples)
+            try:
+                actual = self._load_samples(samples)
+            except StopIteration:
+                actual = None
+            fields = self._find_changed_fields(samples, actual, is_same_launch) if actual else set()
+        if saved.worker_count != self.log.worker_count:
+            self._verify_worker_count(step, saved, actual, fields)
+            saved = self.log if fields or actual is None else saved
+        elif fields or actual is None:
+            detail = f"other values in the fields {sorted(fields)}" if fields else "StopIteration"
             raise ConfigError(
                 f"cannot continue at step {step}: load_batch now returns another batch for a "
-                f"trained step, with other values in the fields {sorted(fields)}. {REPLAY_ADVICE}"
+                f"trained step, with {detail}. {REPLAY_ADVICE}"
             )
+        items = tuple(item for item in saved.samples.items if item.digest)
+        self.log = dataclasses.replace(self.log, samples=BatchSamples(items).enter_process())
 
-    def _replay_calls(self, calls: _Calls, is_reseeded: bool = False) -> Digest:
-        digest = Digest()
-        with _isolate_draws(is_reseeded):
-            for partition, step in calls:
-                WorkerClient.script_clock.replayed_batch_count += 1
-                digest = digest.add_batch(self._load_batch(partition, step))
-        return digest
+    def _parse_log(self, record: BatchRecord | None, values: dict[str, Any]) -> BatchLog:
+        if "samples" in values:
+            return BatchLog(
+                values["worker_count"], values["launch_id"], parse_samples(values["samples"])
+            )
+        count, items = values.get("worker_count", self.log.worker_count), []
+        if record and record[0] in (count, self._input_crc):
+            digest = parse_digest(record[3]) if record[3:] else None
+            if digest and values:
+                fields = values["digest"]["varying_fields"]
+                digest = dataclasses.replace(digest, varying_fields=fields)
+            items.append(BatchSample(record[1], self._worker_index, digest, {}, record[2]))
+        return BatchLog(count, values.get("launch_id"), BatchSamples(tuple(items)))
 
-    def _verify_record(self, step: int, record: BatchRecord | None) -> None:
-        is_comparable = record and record[0] in (self.log.worker_count, self._input_crc)
-        self.record = record if is_comparable else None
-        _, checked_step, saved, *_ = self.record or (0, max(step - 1, 0), ())
-        first, second = self._compute_crcs(checked_step), self._compute_crcs(checked_step)
-        if first and second and set(first).isdisjoint(second):
+    def _require_determinism(self, step: int, samples: BatchSamples) -> None:
+        default = BatchSample(max(step - 1, 0), self._worker_index)
+        sample, crcs = samples.items[-1] if samples.items else default, []
+        with contextlib.suppress(StopIteration):
+            for _ in range(2):
+                with self._generators.substitute_states(self._generators.get_states()):
+                    crcs.append(set(compute_field_crcs(self._load_sample(sample))))
+            if all(crcs) and crcs[0].isdisjoint(crcs[1]):
+                raise ConfigError(
+                    f"cannot continue at step {step}: load_batch returns different batches for "
+                    "equal arguments. Derive each batch from partition_index and step, or pass an "
+                    "iterable"
+                )
+
+    def _verify_worker_count(
+        self, step: int, saved: BatchLog, actual: BatchSamples | None, fields: set[int]
+    ) -> None:
+        """Accept a function that ignores the count, or divides each step's samples by it."""
+        old_count, new_count = saved.worker_count, self.log.worker_count
+        is_changed, items = bool(fields) or actual is None, saved.samples.items
+        # With one worker, no other partition shows that contiguous ones have moved.
+        is_unverified = not all(item.first_rows for item in items) if is_changed else new_count == 1
+        if is_unverified:
+            message = (
+                f"step {step} was resumed with cluster.worker_count={new_count} instead of "
+                f"{old_count}: if load_batch divides the data by that count, some batches are "
+                "trained twice or never"
+            )
+            self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
+        elif is_changed and not (actual and self._divides_steps(saved.samples, actual, fields)):
             raise ConfigError(
-                f"cannot continue at step {step}: load_batch returns different batches for equal "
-                "arguments. Derive each batch from partition_index and step, or pass an iterable"
-            )
-        if saved and has_other_samples(
-            saved,
-            first,
-            lambda: self._compute_crcs(checked_step, is_reseeded=True),
-            lambda: self._compute_crcs(abs(checked_step - 1)),
-        ):
-            raise ConfigError(
-                f"cannot continue at step {step}: load_batch now returns another batch for step "
-                f"{checked_step} than the one that was trained. {REPLAY_ADVICE}"
+                f"cannot continue at step {step} with cluster.worker_count={new_count}: load_batch "
+                "now returns other samples for the trained steps, so some would be trained twice "
+                f"or never. Resume with cluster.worker_count={old_count}, or start a new run from "
+                "job.initial_checkpoint"
             )
 
-    def _draws_random_numbers(self, step: int) -> bool:
-        states = GeneratorSet().get_states()
-        with _isolate_draws(is_reseeded=False):
-            self._load_batch(self._worker_index, step)
-            return states != GeneratorSet().get_states()
-        return False
+    def _divides_steps(self, saved: BatchSamples, actual: BatchSamples, fields: set[int]) -> bool:
+        """Return whether the batch size has changed, but not the first sample of any step."""
+        kept_sizes, kept_rows = set(fields), set(fields)
+        for first, second in zip(saved.items, actual.items, strict=True):
+            for field, (old, new) in enumerate(
+                zip(first.first_rows, second.first_rows, strict=False)
+            ):
+                if old[0] != new[0]:
+                    kept_sizes.discard(field)
+                if old[1] != new[1] and first.key == 0:
+                    kept_rows.discard(field)
+        return not kept_sizes and bool(
+            kept_rows.intersection(saved.varying_fields) or not saved.varying_fields
+        )
 
-    def _compute_crcs(self, step: int, is_reseeded: bool = False) -> tuple[int, ...]:
-        with _isolate_draws(is_reseeded):
-            return compute_field_crcs(self._load_batch(self._worker_index, step))
-        return ()
+    def _find_changed_fields(
+        self, saved: BatchSamples, actual: BatchSamples, is_same_launch: bool
+    ) -> set[int]:
+        """Omit those that also change between two loads."""
+        fields = saved.find_changed_fields(actual)
+        fields -= saved.find_process_fields(actual, is_same_launch)
+        return fields and fields - actual.find_changed_fields(self._load_samples(saved))
 
+    def _load_samples(self, saved: BatchSamples) -> BatchSamples:
+        actual = BatchSamples()
+        for item in saved.items:
+            actual = actual.add_batch(item.index, item.key, self._load_sample(item), {})
+        return actual
 
-@contextlib.contextmanager
-def _isolate_draws(is_reseeded: bool) -> Iterator[None]:
-    """Undo a block's draws from the global generators. The end of the data ends the block."""
-    states = (generators := GeneratorSet()).get_states()
-    with generators.substitute_states(states), contextlib.suppress(StopIteration):
-        generators.reseed_generators(states if is_reseeded else (), 0)
-        yield
+    def _load_sample(self, sample: BatchSample) -> Any:
+        WorkerClient.script_clock.replayed_batch_count += 1
+        self._generators.set_states(sample.random_states)
+        return self._load_batch(sample.key, sample.index)

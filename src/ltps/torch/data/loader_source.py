@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ltps.torch.data.batches import Batch, DataEnd
+from ltps.torch.data.data_events import FirstBatches
 from ltps.torch.data.epoch_reader import EpochReader
 from ltps.torch.data.loader_adapter import LoaderAdapter, StateSubstitution
 from ltps.torch.data.loader_cursor import Cursor
@@ -105,6 +106,7 @@ class LoaderSource:
         self._rebuild_lost_state()
         if not self._stop_epoch or loader is not self._adapter.loader:
             self._adapter = LoaderAdapter(loader, self._substitute_initial_state)
+            self._first_batches = FirstBatches(get_current_client())
             self._has_several_loaders, self._is_loader_tested = bool(self._stop_epoch), False
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count
@@ -171,7 +173,9 @@ class LoaderSource:
         self._taken_count += 1
         self.loop_batch_count += 1
         self._samples, self._is_full_replay = [], False
-        return self._reader.take_batch()
+        if batch := self._reader.take_batch():
+            self._first_batches.add_batch(batch.partition, step, batch.value)
+        return batch
 
     def end_step(self, step: int) -> DataEnd:
         taken_count, self._taken_count = self._taken_count, 0
