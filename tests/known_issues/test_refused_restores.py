@@ -70,25 +70,6 @@ def test_resume_accepts_a_list_whose_batches_the_script_changes(tmp_path):
     assert len(steps) == 15
 
 
-RANDOM_PROCESSES = """
-def collate_samples(ids):
-    with open(__file__ + ".loads", "a") as file:
-        print(*ids, file=file)
-    return ids, torch.rand(1)
-
-loader = StatefulDataLoader(range(14), collate_fn=collate_samples, num_workers=1)
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for batch in trainer.iterate_batches(loader):
-        train_batch(batch)
-"""
-
-
-@mark_known_issue("the state_dict omits the generators of the loader's processes")
-def test_rollback_of_a_stateful_loader_does_not_reload_the_epoch(tmp_path):
-    train_script(tmp_path, RANDOM_PROCESSES, {10: "checkpoint", 12: "rollback"})
-    assert (tmp_path / "train.py.loads").read_text().split().count("5") == 1
-
-
 FROZEN_TABLE = """
 model.table = torch.nn.Embedding.from_pretrained(torch.zeros(100_000, 200, dtype=torch.bfloat16))
 with ltps.torch.Trainer(model, optimizer) as trainer:
@@ -123,21 +104,3 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 @mark_known_issue("the counter is restored, but not what its first value has initialized")
 def test_resume_runs_the_first_step_branch_of_a_logged_counter(tmp_path):
     assert len(train_script(tmp_path, FIRST_STEP_BRANCH, {5: "step_count"})) == 9
-
-
-UNSEEDED_AUGMENTATION = """
-generator = np.random.default_rng()
-loader = DataLoader(range(9), collate_fn=lambda ids: (ids, generator.random()), num_workers=1)
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for ids, _ in trainer.iterate_batches(loader):
-        train_batch(ids)
-"""
-
-
-@mark_known_issue("both replays fork the same generator, so the field does not count as random")
-def test_resume_accepts_an_unseeded_generator_of_loader_processes(tmp_path):
-    try:
-        steps = train_script(tmp_path, UNSEEDED_AUGMENTATION, {5: "step_count"})
-    except ValueError as error:
-        raise AssertionError(error) from None
-    assert len(steps) == 9

@@ -1,8 +1,10 @@
 """A resume must be refused if any trained batch has changed."""
 
+import collections
 import itertools
 import random
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import DataLoader
@@ -24,35 +26,43 @@ samples = list(range(8))
 if "SWAPS_SAMPLES" in os.environ:
     samples[1], samples[7] = samples[7], samples[1]
 
-def load_batch(partition, step):
-    return torch.tensor(samples[step])
-
 class StatefulSource:
-    index = 0
+    def __init__(self):
+        self.state = dict(index=0)
 
     def __iter__(self):
-        while self.index < len(samples):
-            self.index += 1
-            yield torch.tensor(samples[self.index - 1])
+        while (index := self.state["index"]) < len(samples):
+            self.state["index"] += 1
+            yield samples[index], self.state.get("level", 0) + index / 10
 
     def state_dict(self):
-        return dict(index=self.index)
+        return dict(self.state)
 
     def load_state_dict(self, state):
-        self.index = state["index"]
+        self.state = dict(state)
 
-model = UseCounts(8)
+model, source = UseCounts(8), {source}
 with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-    for index in trainer.iterate_batches({source}):
+    for index, _ in trainer.iterate_batches(source):
         trainer.minimize_loss(model(index))
+        if trainer.step_index == 2:
+            {statement}
 """
+KILL_ONCE = 'if not (DIRECTORY / "killed").exists(): (DIRECTORY / "killed").touch(); os._exit(9)'
 
 
-@pytest.mark.parametrize("source", ["load_batch", "StatefulSource()"])
-def test_resume_with_another_earlier_batch_is_refused(jobs, source):
+@pytest.mark.parametrize(
+    ("source", "statement"),
+    [
+        pytest.param("lambda partition, step: (samples[step], 0.0)", KILL_ONCE, id="lost_worker"),
+        pytest.param("StatefulSource()", 'source.state["level"] = 1', id="edited_state"),
+    ],
+)
+def test_resume_with_another_earlier_batch_is_refused(jobs, source, statement):
     """The resumed job would train sample 1 twice, and never sample 7."""
-    job_file = write_job(jobs, SCRIPT.format(source=source), SINGLE_WORKER | {"job.step_count": 8})
-    jobs.run_job(job_file, overrides={"job.step_count": 4})
+    script = SCRIPT.format(source=source, statement=statement)
+    job_file = write_job(jobs, script, SINGLE_WORKER | {"job.step_count": 8})
+    jobs.run_job(job_file, overrides={"job.step_count": 6})
     job = jobs.run_job(job_file, None, environment={"SWAPS_SAMPLES": "1"})
     assert job.process.returncode == ExitCode.INVALID_INPUT
 
@@ -168,3 +178,43 @@ def test_state_that_the_script_edits_is_loaded_without_a_replay():
                 stream.state["level"] = 1
 
     assert_exact_restores(run_loops, [5])
+
+
+def test_state_is_loaded_although_the_consumed_data_is_gone():
+    first_indexes = itertools.chain([0], itertools.repeat(6))
+
+    class ConsumedStream(StatefulStream):
+        def __iter__(self):
+            if self.state["index"] < self.first_index:
+                raise FileNotFoundError
+            yield from super().__iter__()
+
+    def build_loaders():
+        ConsumedStream.first_index = next(first_indexes)
+        return [StatefulDataLoader(ConsumedStream(), 6)]
+
+    assert len(run_job(loop_over(build_loaders), {5: "step_count"})) == 10
+
+
+def test_unseeded_generator_of_loader_processes_is_restored():
+    def build_loaders():
+        generator = np.random.default_rng()
+        return [DataLoader(range(9), collate_fn=lambda _: generator.random(), num_workers=1)]
+
+    assert len(set(run_job(loop_over(build_loaders), {5: "step_count"}).values())) == 9
+
+
+def test_unseeded_augmentation_of_few_samples_is_accepted():
+    """It changes sample 2 in the first run, and a batch outside the sample in a second replay."""
+    counts, run_indexes = collections.Counter(), itertools.count()
+
+    def build_loaders():
+        is_resumed = next(run_indexes) > 0
+
+        def load_sample(index):
+            counts[index] += 1
+            return index, float(index == 11 and counts[11] == 3 if is_resumed else index == 2)
+
+        return [DataLoader(Samples(load_sample))]
+
+    assert len(run_job(loop_over(build_loaders), {20: "step_count"})) == 23

@@ -122,7 +122,9 @@ def test_persistent_processes_keep_their_random_numbers_without_earlier_epochs(f
 
     monkeypatch.setattr(WorkerClient.script_clock, "replayed_batch_count", 0)
     samples = train_samples(ScriptedClient(faults), build_loader, epoch_count=3)
-    assert WorkerClient.script_clock.replayed_batch_count == sum(step % 12 or 12 for step in faults)
+    assert WorkerClient.script_clock.replayed_batch_count == sum(
+        min(step % 12 or 12, 9) for step in faults
+    )
     assert samples == train_samples(ScriptedClient({}), build_loader, epoch_count=3)
     assert len({sample // 100 for sample in samples}) == len(samples) == 3 * len(ITEMS)
 

@@ -204,7 +204,7 @@ def test_position_of_format_2_continues(build_dataset):
     samples = train_samples(client, lambda: DataLoader(build_dataset(), 5), stop_step=2)
     values = decode_value(client.saved_state.trainer_state)
     position = values["trainer"]["position"]
-    for name in ("digest", "first_batch_crcs", "batch_sizes"):
+    for name in ("reads", "first_batch_crcs", "batch_sizes"):
         del position["cursor"][name]
     del position["history"]
     position["cursor"].update(sample_offset=7, batch_index=1)

@@ -198,7 +198,7 @@ def test_rollback_to_the_first_step_restores_a_variable(tmp_path):
 def test_verdict_keeps_the_variable_of_an_earlier_launch(jobs):
     change = "if trainer.step_index == 1: activation = torch.nn.Tanh()"
     script = create_script(f"{change}\nbatch = activation(batch)\n{STEP}")
-    job_file = jobs.write_job(script, EXACT_MODE)
+    job_file = jobs.write_job(script, {**EXACT_MODE, "cluster.worker_count": 1})
     for step_count, expected_level in [(3, "good"), (5, "warning"), (7, "warning")]:
         job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
         verdict = job.get_report()["verdict"]

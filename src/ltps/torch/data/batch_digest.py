@@ -7,7 +7,7 @@ import math
 import re
 import zlib
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -52,8 +52,6 @@ class Digest:
     """Of the integers of single batches: the first two values that differ."""
     float_sums: tuple[FloatSum, ...] = ((0, 0.0, 0.0),) * _FIELD_COUNT
     """Empty up to release 0.3."""
-    contents: "Digest | None" = None
-    """Of the batches, if this is the digest of their indices."""
     name_crcs: dict[int, int] = dataclasses.field(default_factory=dict)
     """By field that holds strings: their CRC without `_PATH_PREFIX`."""
     row_crcs: dict[int, int] = dataclasses.field(default_factory=dict)
@@ -81,12 +79,10 @@ class Digest:
                     varying.add(field)
         distinct_crcs = tuple(dict.fromkeys((*self.distinct_crcs, distinct)))[:2]
         values = tuple(integers), tuple(floats), distinct_crcs, tuple(sums)
-        return type(self)(*values, None, name_crcs, row_crcs, tuple(sorted(varying)))
+        return type(self)(*values, name_crcs, row_crcs, tuple(sorted(varying)))
 
     def find_changed_fields(self, other: "Digest") -> set[int]:
         """Return the fields of the batches that differ by more than rounding errors."""
-        if self.contents and other.contents:
-            return self.contents.find_changed_fields(other.contents)
         crcs = zip(self.integer_crcs, other.integer_crcs, strict=True)
         sums = zip(self.float_sums, other.float_sums, strict=False)
         return {index for index, (first, second) in enumerate(crcs) if first != second} | {
@@ -101,8 +97,6 @@ class Digest:
         These are paths with the same file names, a constant string, and within a launch any
         constant. There are none unless an unchanged field distinguishes the samples.
         """
-        if self.contents and other.contents:
-            return self.contents.find_process_fields(other.contents, is_same_launch)
         changed = self.find_changed_fields(other)
         if changed.issuperset(self.varying_fields):
             return set()
@@ -116,11 +110,11 @@ class Digest:
         return dataclasses.replace(self, row_crcs={})
 
     def find_fields(self) -> set[int]:
-        return (self.contents or self).find_changed_fields(Digest())
+        return self.find_changed_fields(Digest())
 
     def has_same_samples(self, other: Self, is_same_launch: bool = False) -> bool:
         """Compare what identifies the samples: floats only if no integers distinguish batches."""
-        ignored = set() if self.contents else self.find_process_fields(other, is_same_launch)
+        ignored = self.find_process_fields(other, is_same_launch)
         pairs = [(self.integer_crcs, other.integer_crcs)]
         pairs += [(self.float_crcs, other.float_crcs)] * (len(self.distinct_crcs) < 2)
         fields = set(range(_FIELD_COUNT)) - ignored
@@ -130,7 +124,8 @@ class Digest:
 def parse_digest(values: dict[str, Any] | None) -> Digest | None:
     if not values:
         return None
-    values = {"float_sums": (), **values, "contents": parse_digest(values.get("contents"))}
+    values = {"float_sums": (), **values}
+    values.pop("contents", None)  # Of the batches, in an earlier release's digest of indices.
     return Digest(**values)
 
 
@@ -177,24 +172,6 @@ def is_index_batch(batch: Any) -> bool:
         return False
     values, names = arrays[0]
     return values.dtype.kind in "iu" and values.shape[1] == 1 and names is None
-
-
-def has_other_samples(
-    saved: Collection[int],
-    actual: Collection[int],
-    load_reseeded: Callable[[], Collection[int]],
-    load_other: Callable[[], Collection[int]],
-) -> bool:
-    """Compare the field CRCs of two loads of one batch.
-
-    One equal field suffices, since augmentations and CPUs' rounding may differ. Ignored are the
-    constant fields, which `load_other` finds in another batch, and the random ones, which
-    `load_reseeded` does not repeat with other random numbers.
-    """
-    if set(saved) == set(actual):
-        return False
-    fields = set(actual).intersection(load_reseeded()).difference(load_other())
-    return bool(fields) and fields.isdisjoint(saved)
 
 
 def _list_arrays(batch: Any) -> list[_Array]:

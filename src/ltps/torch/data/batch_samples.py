@@ -1,6 +1,7 @@
 """A bounded sample of the trained batches, which a restore loads again to detect changed data."""
 
 import dataclasses
+import heapq
 from typing import Any, Self
 
 from ltps.torch.data.batch_digest import (
@@ -94,6 +95,11 @@ class BatchSamples:
 
     def _get_latest_digest(self) -> Digest | None:
         return self.items[-1].digest if self.items else None
+
+
+def select_indexes(indexes: range) -> list[int]:
+    """Return those that a sample of only these batches would keep, in ascending order."""
+    return sorted(heapq.nsmallest(SAMPLE_COUNT - 1, indexes, key=_compute_rank))
 
 
 def parse_samples(values: dict[str, Any]) -> BatchSamples:

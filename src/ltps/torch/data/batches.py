@@ -18,7 +18,7 @@ from ltps.torch.data.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.data.data_events import FirstBatches
 from ltps.torch.data.function_replay import FunctionVerifier
 from ltps.torch.model.remote_table import RemoteTable
-from ltps.torch.restore.random_state import GeneratorSet, States, select_changed
+from ltps.torch.restore.random_state import GeneratorSet, States, pack_changed
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE, StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
@@ -166,7 +166,7 @@ class FunctionSource:
                     value = copy_batch(value)
                 except UncopyableBatchError:
                     self._uncopied_key = partition, step
-                states = states and select_changed(states, generators.get_states())
+                states = states and pack_changed(states, generators.get_states())
                 self._batches[partition, step] = Batch(value, partition, random_states=states)
         return self._batches[partition, step]
 

@@ -7,10 +7,10 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from ltps.torch.data.batch_copy import UncopyableBatchError, copy_batch
-from ltps.torch.data.batch_digest import Digest, compute_field_crcs
+from ltps.torch.data.batch_digest import compute_field_crcs
 from ltps.torch.data.batches import Batch
 from ltps.torch.data.loader_adapter import LoaderAdapter
-from ltps.torch.data.loader_cursor import Cursor, SourceRead
+from ltps.torch.data.loader_cursor import Cursor, ReadRecord, SourceRead
 from ltps.torch.data.loader_replay import PassReplay
 from ltps.torch.restore.random_state import States, select_changed
 
@@ -20,7 +20,7 @@ class _Read(NamedTuple):
     """StopIteration at the end of the pass."""
     previous_states: States
     """Of the generators that the read drew from."""
-    previous_digest: Digest
+    previous_record: ReadRecord
     source_read: SourceRead | None
 
 
@@ -44,7 +44,7 @@ class EpochReader:
         self._source_state = self._previous_source_state = cursor.source_state
         """After and before the latest read. A stateful source is never read ahead."""
         self._last_read = cursor.last_read
-        self._digest = Digest()
+        self._record = ReadRecord()
         self._first_batch_crcs: tuple[int, ...] = ()
         self._signals = adapter.monitor_signals()
         self._is_interrupted = False
@@ -65,7 +65,7 @@ class EpochReader:
         self._scalars = None
         if self.batch_index:
             self._record_attributes(is_by_script=False)
-            self._digest = self._adapter.digest
+            self._record = self._adapter.reads
             self._first_batch_crcs = self._cursor.first_batch_crcs or self._adapter.first_batch_crcs
         return batches
 
@@ -84,7 +84,7 @@ class EpochReader:
             random_log={} if self._iterator is None else self._adapter.log.entries,
             random_offsets=() if self._iterator is None else self._adapter.log.offsets,
             source_state=self._previous_source_state if self._reads else self._source_state,
-            digest=self._reads[0].previous_digest if self._reads else self._digest,
+            reads=self._reads[0].previous_record if self._reads else self._record,
             first_batch_crcs=self._first_batch_crcs or self._cursor.first_batch_crcs,
             last_read=self._last_read,
         )
@@ -140,7 +140,7 @@ class EpochReader:
         if self._reads:
             self._adapter.generators.set_states(self.get_random_states())
             self._source_state = self._previous_source_state
-            self._digest = self._reads[0].previous_digest
+            self._record = self._reads[0].previous_record
         self._reads.clear()
         self._record_attributes(is_by_script=True)
         self._iterator, self._is_exhausted = iter(()), True
@@ -148,12 +148,12 @@ class EpochReader:
 
     def _discard_outdated_reads(self, batches: list[Any]) -> None:
         """The script may have changed the list since it was read ahead."""
-        result, _, digest, _ = self._reads[0]
+        result, _, record, _ = self._reads[0]
         actual = batches[self.batch_index : self.batch_index + 1]
         if list(map(id, actual)) != ([id(result.value)] if isinstance(result, Batch) else []):
             self._reads.clear()
-            self._iterator = self._adapter.reopen_list(self.batch_index, digest)
-            self._digest, self._is_exhausted, self.read_count = digest, False, self.batch_index
+            self._iterator = self._adapter.reopen_list(self.batch_index, record)
+            self._record, self._is_exhausted, self.read_count = record, False, self.batch_index
 
     def _reopen_pass(self) -> None:
         generators = self._adapter.generators
@@ -205,9 +205,9 @@ class EpochReader:
         self._loader_generators.update(select_changed(opened, self._last_states))
         previous_states = select_changed(before, self._last_states)
         source_read = self._describe_read(result, select_changed(opened, self._last_states))
-        self._reads.append(_Read(result, previous_states, self._digest, source_read))
+        self._reads.append(_Read(result, previous_states, self._record, source_read))
         self._previous_source_state = self._source_state
-        self._source_state, self._digest = adapter.get_source_state(), adapter.digest
+        self._source_state, self._record = adapter.get_source_state(), adapter.reads
         self._first_batch_crcs = self._first_batch_crcs or adapter.first_batch_crcs
         self.read_count += 1
 

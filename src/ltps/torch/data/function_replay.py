@@ -8,9 +8,9 @@ from typing import Any
 from ltps.config.loading import ConfigError
 from ltps.logs.table_events import ModelNotice
 from ltps.torch.data.batch_digest import REPLAY_ADVICE, compute_field_crcs, parse_digest
-from ltps.torch.data.batch_samples import BatchSample, BatchSamples, parse_samples
+from ltps.torch.data.batch_samples import BatchSample, BatchSamples, parse_samples, select_indexes
 from ltps.torch.data.data_events import log_restore
-from ltps.torch.restore.random_state import GeneratorSet
+from ltps.torch.restore.random_state import GeneratorSet, pack_changed
 from ltps.worker.client import WorkerClient
 
 BatchRecord = tuple[Any, ...]
@@ -52,6 +52,15 @@ class FunctionVerifier:
         if self.log.samples.is_selected(step):
             samples = self.log.samples.add_batch(step, partition, batch, states)
             self.log = dataclasses.replace(self.log, samples=samples)
+
+    def add_lost_steps(self, steps: range) -> None:
+        """Sample the batches that this worker's predecessor trained after its last saved state."""
+        states = self._generators.get_states()
+        for step in filter(lambda step: self.log.samples.is_selected(step), select_indexes(steps)):
+            with self._generators.substitute_states(states), contextlib.suppress(StopIteration):
+                batch = self._load_sample(BatchSample(step, self._worker_index))
+                drawn = pack_changed(states, self._generators.get_states())
+                self.add_batch(self._worker_index, step, batch, drawn)
 
     def verify_function(
         self, step: int, record: BatchRecord | None, log_values: dict[str, Any] | None

@@ -3,13 +3,14 @@
 import contextlib
 import copy
 import dataclasses
-import functools
+import inspect
 import itertools
 import operator
 import weakref
+import zlib
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, Self
+from collections.abc import Callable, Container, Iterator, Sequence
+from typing import Any
 
 import torch
 from torch.utils.data import (
@@ -20,18 +21,24 @@ from torch.utils.data import (
 )
 
 from ltps.torch.data.batch_digest import Digest, compute_field_crcs
+from ltps.torch.data.batch_samples import SAMPLE_COUNT, BatchSamples
+from ltps.torch.data.index_sampler import IndexSampler, ResizedBatchSampler
 from ltps.torch.data.loader_components import LoaderComponents, find_generators, list_components
-from ltps.torch.data.loader_cursor import Cursor
+from ltps.torch.data.loader_cursor import Cursor, ReadRecord
 from ltps.torch.data.loader_epochs import prepare_components, prepare_nested_loaders
-from ltps.torch.data.loader_processes import ProcessStates, collate_with_states, initialize_process
+from ltps.torch.data.loader_processes import ProcessHooks, ProcessStates, take_report
 from ltps.torch.data.random_log import RandomLog
 from ltps.torch.restore.local_state import Stateful
-from ltps.torch.restore.random_state import GeneratorSet
+from ltps.torch.restore.random_state import GeneratorSet, States, pack_changed
+from ltps.torch.restore.serialization import encode_value
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
 
 _MAX_EARLIER_PASS_COUNT = 64
-"""Of a map-style loader's passes that end with `break`, whose cursors take 10 kB each."""
+"""Of a map-style loader's passes that end before every process has yielded a batch."""
+
+Replay = tuple[Iterator[Any] | None, list[Any]]
+"""The iterator, or None if `open_pass` can create it, and up to one replayed batch."""
 
 StateSubstitution = Callable[[], contextlib.AbstractContextManager[None]]
 """Gives the script its initial `state` and step index for the duration of a block."""
@@ -49,42 +56,6 @@ def estimate_length(loader: object) -> int:
             return operator.length_hint(loader)
     except NotImplementedError:
         return 0
-
-
-class _ResizedBatchSampler:
-    """Yields the batches of `Cursor.batch_sizes`, and then those of `batch_sampler`'s size."""
-
-    def __init__(self, batch_sampler: BatchSampler, sizes: Iterable[tuple[int, int]]) -> None:
-        self._batch_sampler, self._sizes = batch_sampler, sizes
-
-    def __iter__(self) -> Iterator[list[Any]]:
-        sampler, indices = self._batch_sampler, iter(self._batch_sampler.sampler)
-        for size, count in self._sizes:
-            yield from itertools.islice(BatchSampler(indices, size, sampler.drop_last), count)
-        yield from BatchSampler(indices, sampler.batch_size, sampler.drop_last)
-
-
-class _LoggedSampler:
-    """Digests a sampler's indices, which a loader's processes request ahead of their batches."""
-
-    def configure_pass(self, sampler: Iterable[Any], read_item: Callable[[Any], Any]) -> None:
-        self._sampler, self._read_item = sampler, read_item
-        self.first_indices: list[Any] = []
-        self.last_indices: list[Any] = []
-        self.digests: deque[Digest] = deque()
-        """Up to each batch that the loader has not yielded yet."""
-        self._digest = Digest()
-
-    def __iter__(self) -> Self:
-        self._iterator = iter(self._sampler)
-        return self
-
-    def __next__(self) -> Any:
-        indices = self._read_item(self._iterator)
-        self._digest, self.last_indices = self._digest.add_batch(indices), [indices]
-        self.first_indices = self.first_indices or [indices]
-        self.digests.append(self._digest)
-        return indices
 
 
 class LoaderAdapter:
@@ -117,8 +88,12 @@ class LoaderAdapter:
             self.is_stateful or self.is_sequence or self.process_count
         )
         """Whether earlier passes may have left state in this process that decides the order."""
-        self.digest = Digest()
+        self.reads = ReadRecord()
         """Of the batches that the latest pass has yielded or skipped."""
+        self.index_digest = self.batch_digest = Digest()
+        """Of the latest replay of a map-style pass, if it has loaded every batch."""
+        self.unseeded_fields: set[int] | None = None
+        """Those in which the first whole replay's first batch differed from the trained one."""
         self.first_batch_crcs: tuple[int, ...] = ()
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
@@ -127,12 +102,16 @@ class LoaderAdapter:
         self.earlier_passes: tuple[Cursor, ...] | None = ()
         """Those that persistent processes have read since `process_states`; None if unknown."""
         self.is_persistent = options.get("persistent_workers", False)
-        self._latest_process_states: ProcessStates = {}
+        self.initial_process_states: ProcessStates = {}
+        """For the processes that start next."""
+        self._read_count = 0
         self._epoch = 0
         self._clone: Any = None
         if self._is_data_loader:
             self._clone = copy.copy(loader)
-            vars(self._clone).update(_iterator=None, _logged_sampler=_LoggedSampler())
+            vars(self._clone).update(
+                _iterator=None, _ltps_sampler=IndexSampler(self.generators, loader)
+            )
             if self.is_persistent:
                 self._clone = _persistent_clones.setdefault(loader, self._clone)
                 self.earlier_passes = None if self._clone._iterator is not None else ()
@@ -145,6 +124,14 @@ class LoaderAdapter:
         if not self.process_count:
             return self.is_sequence
         return not self.may_hide_state and (is_last_loop or not self.is_persistent)
+
+    def is_stream(self) -> bool:
+        """Return whether only reading a pass again can reach a position in it."""
+        if not self.is_stateful:
+            return not (self.is_map_style or self.is_sequence)
+        dataset = self.loader.dataset if isinstance(self.loader, DataLoader) else None
+        is_stateless = isinstance(dataset, IterableDataset) and not isinstance(dataset, Stateful)
+        return is_stateless and inspect.isgeneratorfunction(getattr(dataset, "__iter__", None))
 
     def can_resize_batches(self) -> bool:
         """Return whether `Cursor.batch_sizes` is supported."""
@@ -173,7 +160,25 @@ class LoaderAdapter:
         return self._clone._signal_monitor
 
     def get_source_state(self) -> Any:
-        return copy.deepcopy(self.loader.state_dict()) if self.is_stateful else None
+        if not self.is_stateful:
+            return None
+        with self._hook_processes():
+            return copy.deepcopy(self.loader.state_dict())
+
+    @contextlib.contextmanager
+    def _hook_processes(self) -> Iterator[None]:
+        """A stateful DataLoader is not cloned, and may start its processes in `state_dict` too."""
+        loader, options = self.loader, {}
+        if self.is_stateful and isinstance(loader, DataLoader) and loader.num_workers:
+            options = ProcessHooks(loader, self.initial_process_states).get_options()
+        originals = {name: getattr(loader, name) for name in options}
+        try:
+            for name, value in options.items():
+                setattr(loader, name, value)
+            yield
+        finally:
+            for name, value in originals.items():
+                setattr(loader, name, value)
 
     def capture_cursor(self, epoch: int) -> Cursor:
         """Return the state between two passes."""
@@ -211,79 +216,96 @@ class LoaderAdapter:
 
     def record_pass(self, cursor: Cursor, is_complete: bool) -> None:
         """Record that a pass ended at `cursor`."""
-        if self.is_persistent and self.is_map_style and is_complete:
-            self.process_states, self.earlier_passes = dict(self._latest_process_states), ()
-        elif self.is_persistent and self.earlier_passes is not None:
-            if self.earlier_passes and not self.is_map_style:
-                cursor = Cursor(cursor.epoch, cursor.batch_index)
-            self.earlier_passes = (*self.earlier_passes, cursor)
-            if self.is_map_style and len(self.earlier_passes) > _MAX_EARLIER_PASS_COUNT:
-                self.earlier_passes = None
+        earlier, states = self.earlier_passes, cursor.reads.process_states
+        if self.is_persistent and self.is_map_style:
+            earlier = () if len(states) == self.process_count else earlier or ()
+            if not earlier and (is_complete or len(states) == self.process_count):
+                self.process_states = self.process_states | states
+            # After a `break`, the processes have also loaded the batches that follow the cursor.
+            reads = dataclasses.replace(cursor.reads, samples=BatchSamples())
+            passes = (*earlier, dataclasses.replace(cursor, reads=reads))
+            is_known = is_complete and not earlier
+            self.earlier_passes = () if is_known else passes[-_MAX_EARLIER_PASS_COUNT:]
+        elif self.is_persistent and earlier is not None:
+            cursor = Cursor(cursor.epoch, cursor.batch_index) if earlier else cursor
+            self.earlier_passes = (*earlier, cursor)
 
     def open_pass(self, cursor: Cursor) -> Iterator[Any]:
         """Start a pass at batch 0 from the current state, as `iter(loader)` would."""
         self.log = RandomLog(self.generators)
         self.log.logs_first_read = self.is_persistent  # New processes would draw a seed first.
-        return self._create_iterator(cursor)
+        return self._create_iterator(dataclasses.replace(cursor, batch_index=0, reads=ReadRecord()))
 
-    def reopen_list(self, batch_index: int, digest: Digest) -> Iterator[Any]:
-        """Continue a list at `batch_index`, whose earlier batches have `digest`."""
-        self.digest, iterator = digest, iter(self.loader)
+    def reopen_list(self, batch_index: int, reads: ReadRecord) -> Iterator[Any]:
+        """Continue a list at `batch_index`, whose earlier batches have the record `reads`."""
+        self.reads, self._read_count, iterator = reads, batch_index, iter(self.loader)
         iterator.__setstate__(batch_index)
         return iterator
 
-    def read_batch(self, iterator: Iterator[Any]) -> Any:
+    def continue_reads(self, cursor: Cursor) -> None:
+        """Extend the record of `cursor`, once the pass has reached it without reading all of it."""
+        self.reads, self._read_count = cursor.reads.enter_process(), cursor.batch_index
+        self.first_batch_crcs = cursor.first_batch_crcs
+
+    def read_batch(self, iterator: Iterator[Any], sampled: Container[int] | None = None) -> Any:
+        """`sampled` replaces the usual choice of the batch indices that join the sample."""
+        is_leading = self.is_stateful and self._read_count < SAMPLE_COUNT
+        previous = self.generators.get_states() if is_leading else {}
         with prepare_nested_loaders(self.components.objects, self._epoch):
             batch = next(iterator)
-        if self.is_map_style and self.is_persistent:
-            batch, states = batch
-            self._latest_process_states.update(states)
+        index, reads, indices = self._read_count, self.reads, None
+        if report := take_report(iterator):
+            states = reads.process_states.get(report.process_index, {}) | report.states
+            all_states = reads.process_states | {report.process_index: states}
+            fields = all_states, report.previous_states, report.process_index
+            reads = ReadRecord(reads.digest, reads.samples, *fields)
+        if self.is_map_style:
+            self._request = request = self._clone._ltps_sampler.requests.popleft()
+            if request.batch_index is None:
+                return None
+            index, indices = request.batch_index, request.indices
+            if not self.process_count:
+                states = self._select_drawn(request.sampler_states | request.previous_states)
+                reads = dataclasses.replace(reads, last_states=states)
+        elif reads.digest:
+            reads = dataclasses.replace(reads, digest=reads.digest.add_batch(batch))
+        if (samples := reads.samples) and self._is_sampled(samples, index, sampled):
+            key, states = compute_field_crcs(indices), reads.last_states
+            if self.is_stateful:
+                key = (zlib.crc32(encode_value(self.get_source_state(), "state_dict")),)
+                states = self._select_drawn(previous)
+            reads = dataclasses.replace(reads, samples=samples.add_batch(index, key, batch, states))
         if not (self.first_batch_crcs or self.is_stateful):
             self.first_batch_crcs = compute_field_crcs(batch) or (0,)
-        if self.is_map_style:
-            contents = (self.digest.contents or Digest()).add_batch(batch)
-            indices = self._clone._logged_sampler.digests.popleft()
-            self.digest = dataclasses.replace(indices, contents=contents)
-        else:
-            self.digest = self.digest.add_batch(batch)
+        self.reads, self._read_count = reads, index + 1
         return batch
 
-    def reload_outer_batch(self, is_last: bool) -> Any:
-        """Load the first or last batch of a map-style pass with other random numbers.
+    def _select_drawn(self, previous: States) -> States:
+        return pack_changed(previous, self.generators.get_states())
 
-        Return None if the last is also the first.
-        """
-        sampler = self._clone._logged_sampler
-        first, last = sampler.first_indices, sampler.last_indices
-        if is_last and last[0] is first[0]:
-            return None
-        indices = last if is_last else first
-        loader, generators = copy.copy(self._clone), self.generators
-        name = "sampler" if loader.batch_sampler is None else "batch_sampler"
-        vars(loader).update(
-            {name: indices, "_iterator": None, "collate_fn": self.loader.collate_fn}
-        )
-        with generators.substitute_states(states := generators.get_states()):
-            generators.reseed_generators(states, 0)
-            return next(iter(loader))
+    def _is_sampled(
+        self, samples: BatchSamples, index: int, sampled: Container[int] | None
+    ) -> bool:
+        if sampled is not None:
+            return index in sampled
+        if self.is_stateful:  # A restore cannot reach others without their states.
+            return index < SAMPLE_COUNT
+        return (self.is_map_style or self.is_sequence) and samples.is_selected(index)
 
     def stop_processes(self) -> None:
         if self._clone is not None:
             self._clone._iterator = None
 
-    def reload_passes(
-        self, cursor: Cursor, is_continued: bool
-    ) -> tuple[Iterator[Any] | None, list[Any]]:
+    def reload_passes(self, cursor: Cursor, is_continued: bool, loads_all: bool = False) -> Replay:
         """Like `reload_pass`, after the passes that persistent processes must read first."""
         if self.is_persistent and not is_continued:
             self.stop_processes()
-            self._latest_process_states = dict(self.process_states)
             if self.is_map_style and (self.process_states or self.earlier_passes is None):
                 self._start_processes()
             for earlier in self.earlier_passes or ():
                 self.reload_pass(earlier)
         if cursor.batch_index:
-            return self.reload_pass(cursor)
+            return self.reload_pass(cursor, loads_all)
         self.load_cursor(cursor)
         self._set_epoch(cursor.epoch)
         return None, []
@@ -291,37 +313,85 @@ class LoaderAdapter:
     def _start_processes(self) -> None:
         """Start persistent ones as an earlier pass did, so that the next draws no seed for them."""
         clone, options = self._clone, self._select_overrides(Cursor(0))
-        clone._logged_sampler.configure_pass((), next)
-        initialize = self.loader.worker_init_fn
-        initialize = functools.partial(initialize_process, initialize, self.process_states)
-        vars(clone).update(vars(self.loader) | options, _iterator=None, worker_init_fn=initialize)
+        clone._ltps_sampler.configure_pass((), next, Cursor(0))
+        options |= ProcessHooks(self.loader, self.process_states).get_options()
+        vars(clone).update(vars(self.loader) | options, _iterator=None)
         with self.generators.substitute_states(self.generators.get_states()):
             iter(clone)
 
-    def reload_pass(self, cursor: Cursor) -> tuple[Iterator[Any], list[Any]]:
-        """Read a pass up to `cursor`. Return its iterator, and the last batch that was loaded."""
+    def reload_pass(self, cursor: Cursor, loads_all: bool = False) -> Replay:
+        """Open a pass at `cursor`. Return its iterator, and the last batch that was loaded.
+
+        Unless it is a stream or `loads_all` is set, `reads` then has only the cursor's samples.
+        """
         self.load_cursor(cursor)
         self._set_epoch(cursor.epoch)
         self.log = RandomLog(self.generators, cursor.random_log, cursor.random_offsets)
         self.log.is_replaying = True
-        iterator, batches = self._create_iterator(cursor), []
-        is_positioned = self.is_stateful and cursor.source_state is not None
+        if self.is_map_style:
+            return self._reload_map_style_pass(cursor, loads_all)
+        iterator, batches, count = self._create_iterator(cursor), [], cursor.batch_index
+        indexes: Sequence[int] = range(count)
+        sampled = None
+        if self.is_stateful and cursor.source_state is not None:
+            indexes = ()
+        elif self.is_sequence and cursor.reads.samples:
+            sampled = {item.index for item in cursor.reads.list_samples()}
+            indexes = sorted(index for index in {0, *sampled, count - 1} if index < count)
         with contextlib.suppress(StopIteration):
-            for _ in range(0 if is_positioned else cursor.batch_index):
+            for index in indexes:
+                deque(itertools.islice(iterator, index - self._read_count), maxlen=0)
+                self._read_count = index
                 WorkerClient.script_clock.replayed_batch_count += 1
-                batches = [self.read_batch(iterator)]
+                batches = [self.read_batch(iterator, sampled)]
         self.log.end_replay()
         return iterator, batches
 
+    def _reload_map_style_pass(self, cursor: Cursor, loads_all: bool) -> Replay:
+        sampler, saved, batch_log = self._clone._ltps_sampler, cursor.reads.samples, None
+        sampler.loads_all = saved is None or (loads_all and not self.unseeded_fields)
+        if saved is None and not self.process_count:  # Its log is of whole reads.
+            batch_log, self.log = self.log, RandomLog(self.generators)
+        sampled = {item.index for item in saved.items} if saved and saved.items else None
+        iterator, batches = self._create_iterator(cursor), []
+        self.index_digest = self.batch_digest = Digest()
+        reads = map(self.read_batch, itertools.repeat(iterator), itertools.repeat(sampled))
+        with contextlib.suppress(StopIteration):
+            while self._read_count < cursor.batch_index:
+                batch = batch_log.read_item(reads) if batch_log else next(reads)
+                if self._request.batch_index is None:
+                    continue
+                WorkerClient.script_clock.replayed_batch_count += 1
+                batches = [batch]
+                if sampler.loads_all:
+                    self.index_digest = self.index_digest.add_batch(self._request.indices)
+                    self.batch_digest = self.batch_digest.add_batch(batch)
+                if saved is None:
+                    continue
+                # The sampler's log is relative to states that only the sampler has drawn from.
+                self.generators.set_states(self._request.sampler_states)
+                if loads_all and self.unseeded_fields is None and self.reads.samples:
+                    self.unseeded_fields = saved.find_changed_fields(self.reads.samples)
+                    sampler.loads_all = not self.unseeded_fields  # No replay would repeat those.
+        if not sampler.loads_all:
+            self.batch_digest = Digest()
+        if not batch_log:
+            self.log.end_replay()
+        return iterator, batches
+
+    def has_reached(self, cursor: Cursor) -> bool:
+        return self._read_count == cursor.batch_index
+
     def _create_iterator(self, cursor: Cursor) -> Iterator[Any]:
-        loader, self.digest, self.first_batch_crcs = self.loader, Digest(), ()
+        loader, self.first_batch_crcs, self._read_count = self.loader, (), 0
+        self.reads = ReadRecord(None if self.is_map_style else Digest())
         if self._is_data_loader:
             options = vars(loader) | self._select_overrides(cursor)
             loader = self._clone
             vars(loader).update(options, _iterator=loader._iterator)
-        with prepare_nested_loaders(self.components.objects, self._epoch):
+        with prepare_nested_loaders(self.components.objects, self._epoch), self._hook_processes():
             iterator = iter(loader)
-        if self.process_count or self.is_stateful or self.is_sequence:
+        if self.process_count or self.is_stateful or self.is_sequence or self.is_map_style:
             return iterator
         return map(self.log.read_item, itertools.repeat(iterator))
 
@@ -330,15 +400,12 @@ class LoaderAdapter:
         name = "sampler" if loader.batch_sampler is None else "batch_sampler"
         sampler = getattr(loader, name)
         if cursor.batch_sizes and self.can_resize_batches():
-            sampler = _ResizedBatchSampler(sampler, cursor.batch_sizes)
+            sampler = ResizedBatchSampler(sampler, cursor.batch_sizes)
         if not self.is_map_style:
             return {name: sampler}
-        logged = self._clone._logged_sampler
-        logged.configure_pass(sampler, self.log.read_item if self.process_count else next)
-        if not self.is_persistent:
-            return {name: logged}
-        collate = functools.partial(collate_with_states, loader.collate_fn)
-        return {name: logged, "collate_fn": collate}
+        self._clone._ltps_sampler.configure_pass(sampler, self.log.read_item, cursor)
+        options = ProcessHooks(loader, {}).get_options() if self.process_count else {}
+        return {name: self._clone._ltps_sampler, **options}
 
 
 def _is_single_use(loader: Any) -> bool:

@@ -1,5 +1,7 @@
 """The state in a loader's datasets and samplers that decides the order of an epoch."""
 
+import contextlib
+import inspect
 import itertools
 import re
 from typing import Any
@@ -20,6 +22,7 @@ MAX_SHUFFLED_LENGTH = 250_000
 _MAX_GENERATOR_COUNT = 256
 _MAX_COMPARED_COMPONENT_COUNT = 16
 _CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
+_LOADING_METHOD_NAMES = ("__getitem__", "__getitems__", "__call__")
 _COMPONENT_TYPES = (DataLoader, Dataset, Sampler)
 _SCALAR_TYPES = (bool, int, float, str)
 _COUNTER_NAME = re.compile("epoch|seed")
@@ -43,13 +46,28 @@ def list_components(root: object) -> dict[str, Any]:
 
 
 def find_generators(components: dict[str, Any]) -> dict[str, Any]:
-    """Return the distinct generators among the attributes of `components`, by path."""
+    """Return the distinct generators that `components` hold or their code names, by path."""
     generators: dict[int, tuple[str, Any]] = {}
     for path, component in components.items():
         for name, value in _get_attributes(component).items():
             if is_generator(value) and value is not GLOBAL_GENERATORS["torch"]:
                 generators.setdefault(id(value), (f"{path}.{name}", value))
+    for path, component in components.items():
+        for name, value in _list_code_variables(component).items():
+            if is_generator(value) and value is not GLOBAL_GENERATORS["torch"]:
+                generators.setdefault(id(value), (f"{path}:{name}", value))
     return dict(itertools.islice(generators.values(), _MAX_GENERATOR_COUNT))
+
+
+def _list_code_variables(component: object) -> dict[str, Any]:
+    """Return the global and enclosed variables of the functions that load its samples."""
+    methods = [getattr(type(component), name, None) for name in _LOADING_METHOD_NAMES]
+    variables: dict[str, Any] = {}
+    for function in filter(inspect.isfunction, (component, *methods)):
+        with contextlib.suppress(ValueError):  # An enclosed variable has no value yet.
+            found = inspect.getclosurevars(function)
+            variables |= {**found.globals, **found.nonlocals}
+    return variables
 
 
 class LoaderComponents:

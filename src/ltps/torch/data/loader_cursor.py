@@ -4,6 +4,8 @@ import dataclasses
 from typing import Any
 
 from ltps.torch.data.batch_digest import Digest
+from ltps.torch.data.batch_samples import BatchSample, BatchSamples
+from ltps.torch.data.loader_processes import ProcessStates
 from ltps.torch.data.random_log import Offsets
 from ltps.torch.restore.random_state import States
 
@@ -21,6 +23,31 @@ class SourceRead:
 
 
 @dataclasses.dataclass(frozen=True)
+class ReadRecord:
+    """Of the batches that a pass has read so far. Part of the checkpoint format."""
+
+    digest: Digest | None = None
+    """Of all of them. For a map-style loader, None; in earlier releases, of their indices."""
+    samples: BatchSamples | None = dataclasses.field(default_factory=BatchSamples)
+    """None if a restore must read all of them again, as for a position of an earlier release."""
+    process_states: ProcessStates = dataclasses.field(default_factory=dict)
+    last_states: States = dataclasses.field(default_factory=dict)
+    """Of the generators that the last batch's load drew from, before that load."""
+    last_process_index: int = 0
+
+    def list_samples(self) -> tuple[BatchSample, ...]:
+        return self.samples.items if self.samples else ()
+
+    def enter_process(self) -> "ReadRecord":
+        """Return the record for another process to extend."""
+        return dataclasses.replace(
+            self,
+            digest=self.digest and self.digest.enter_process(),
+            samples=self.samples and self.samples.enter_process(),
+        )
+
+
+@dataclasses.dataclass(frozen=True)
 class Cursor:
     """What is needed to continue a pass at `batch_index`. Part of the checkpoint format."""
 
@@ -35,8 +62,8 @@ class Cursor:
     """The loader's state_dict before the batch; None to reach `batch_index` by replay."""
     drawn_generators: tuple[str, ...] = ()
     """Those that the reads of this pass have drawn from."""
-    digest: Digest | None = None
-    """Of the batches before `batch_index`; None if unknown."""
+    reads: ReadRecord = dataclasses.field(default_factory=ReadRecord)
+    """Of the batches before `batch_index`."""
     first_batch_crcs: tuple[int, ...] = ()
     """Of the fields of batch 0; empty if it was not read."""
     last_read: SourceRead | None = None

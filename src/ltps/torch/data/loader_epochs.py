@@ -66,7 +66,7 @@ def wrap_data_loader() -> None:
             components = [item for item in nested if id(item) not in prepared_ids]
             record_script_epochs(components, epoch)
             prepare_components(components, epoch)
-        is_source = _open_passes or "_logged_sampler" in vars(loader)  # Of a LoaderAdapter.
+        is_source = _open_passes or "_ltps_sampler" in vars(loader)  # Of a LoaderAdapter.
         loaders = None if is_source else PersistentLoaders.current
         iterator = loaders.create_iterator(loader, method) if loaders else method(loader)
         record_validation()

@@ -4,7 +4,8 @@ import ctypes
 import dataclasses
 import mmap
 
-from ltps.torch.data.loader_cursor import Cursor
+from ltps.torch.data.batch_samples import BatchSamples
+from ltps.torch.data.loader_cursor import Cursor, ReadRecord
 from ltps.torch.restore.random_state import States, select_changed
 
 _MAX_PASS_COUNT = 4096
@@ -17,16 +18,19 @@ needs_full_replay = ctypes.c_bool.from_buffer(mmap.mmap(-1, 1))
 reaches the new process in which the script runs again."""
 
 
-def describe_pass(cursor: Cursor, read_count: int, end_states: States) -> Cursor:
+def describe_pass(cursor: Cursor, read_count: int, end_states: States, is_first: bool) -> Cursor:
     """Return what a history holds of a pass. A shuffled list's order would be too large."""
-    attributes = cursor.start_attributes
+    attributes, samples = cursor.start_attributes, cursor.reads.samples
+    if samples and not is_first:
+        items = (item for item in samples.items if not item.index)
+        samples = BatchSamples(tuple(dataclasses.replace(item, random_states={}) for item in items))
     is_small = all(isinstance(value, int | float | str) for value in (attributes or {}).values())
     return dataclasses.replace(
         cursor,
         batch_index=read_count,
         start_states=select_changed(cursor.start_states, end_states),
         start_attributes=attributes if is_small else None,
-        digest=None,
+        reads=ReadRecord(samples=samples),
     )
 
 

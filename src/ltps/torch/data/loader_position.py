@@ -8,9 +8,10 @@ import torch
 
 from ltps.config.loading import ConfigError
 from ltps.torch.data.batch_digest import parse_digest
+from ltps.torch.data.batch_samples import parse_samples
 from ltps.torch.data.loader_adapter import LoaderAdapter
 from ltps.torch.data.loader_components import find_generators, list_components
-from ltps.torch.data.loader_cursor import Cursor, SourceRead
+from ltps.torch.data.loader_cursor import Cursor, ReadRecord, SourceRead
 from ltps.torch.data.loader_processes import ProcessStates
 from ltps.torch.restore.loop_draws import DrawRecord
 from ltps.torch.restore.random_state import States, get_generator_state
@@ -59,13 +60,22 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
         }
         fields["cursor"] = _parse_cursor(values["cursor"], values["batch_size"])
         fields["draws"] = DrawRecord(**values.get("draws", {}))
+        if "reads" not in values["cursor"]:  # These names were relative to the dataset.
+            fields["process_states"] = {
+                index: {
+                    key.replace("loader.", "loader.dataset[0].", 1): state
+                    for key, state in states.items()
+                }
+                for index, states in values.get("process_states", {}).items()
+            }
         return Position(**values | fields)
     saved = values["cursor"]
     epoch, batch_index = saved["epoch"], saved["batch_index"]
     epoch_seed = int(np.random.SeedSequence([seed, epoch]).generate_state(1)[0])
     states = {"torch": get_generator_state(torch.Generator().manual_seed(epoch_seed))}
+    cursor = Cursor(epoch, batch_index, start_states=states, source_state=saved["source_state"])
     return Position(
-        Cursor(epoch, batch_index, start_states=states, source_state=saved["source_state"]),
+        dataclasses.replace(cursor, reads=ReadRecord(samples=None)),
         epoch,
         values["partition"],
         values["batches_per_step"],
@@ -76,7 +86,12 @@ def parse_position(values: dict[str, Any], random_states: States, seed: int) -> 
 
 
 def _parse_cursor(values: dict[str, Any], batch_size: int | None) -> Cursor:
-    values = values | {"digest": parse_digest(values.get("digest"))}
+    values = dict(values)
+    reads = values.get("reads") or {"digest": values.pop("digest", None), "samples": None}
+    digest, samples = parse_digest(reads["digest"]), reads["samples"]
+    values["reads"] = ReadRecord(
+        **reads | {"digest": digest, "samples": samples and parse_samples(samples)}
+    )
     values["last_read"] = (read := values.get("last_read")) and SourceRead(**read)
     values.pop("has_script_edits", None)  # Of a prerelease of 0.4.
     # Format 2 omitted the samples that runs with other batch sizes had consumed.
@@ -110,10 +125,6 @@ def convert_position(
             batch_sizes=cursor.batch_sizes,
             first_batch_crcs=cursor.first_batch_crcs if is_own else (),
         )
-    if adapter.is_map_style and position.process_count not in (None, adapter.process_count):
-        # Other processes draw other augmentations of the same samples.
-        digest = cursor.digest and dataclasses.replace(cursor.digest, contents=None)
-        cursor = dataclasses.replace(cursor, digest=digest)
     states = position.process_states if is_own else {}
     position = dataclasses.replace(position, cursor=cursor, process_states=states)
     old_size, new_size = position.batch_size, adapter.batch_size
@@ -153,10 +164,18 @@ def convert_position(
         cursor = dataclasses.replace(cursor, batch_index=batch_index, batch_sizes=sizes)
     elif remainder and old_size == new_size:
         raise _describe_change("cluster.worker_count", *counts, cursor)
-    elif old_size != new_size and sample_count and (remainder or adapter.process_count):
+    elif (
+        old_size != new_size
+        and sample_count
+        and (remainder or adapter.is_map_style or adapter.process_count)
+    ):
         raise _describe_change("batch_size", old_size, new_size, cursor)
     else:
-        cursor = dataclasses.replace(cursor, batch_index=batch_count, first_batch_crcs=())
+        # Only the digest of all batches does not depend on their size.
+        reads = cursor.reads if is_repartitioned else ReadRecord(cursor.reads.digest, None)
+        cursor = dataclasses.replace(
+            cursor, batch_index=batch_count, first_batch_crcs=(), reads=reads
+        )
     keeps_processes = not (is_repartitioned and adapter.is_map_style and sample_count)
     return dataclasses.replace(
         position,

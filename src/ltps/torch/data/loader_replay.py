@@ -2,25 +2,20 @@
 
 import contextlib
 import dataclasses
-import functools
-from collections.abc import Callable, Iterator
+import itertools
+from collections.abc import Callable
 from typing import Any
 
 from ltps.config.loading import ConfigError
-from ltps.torch.data.batch_digest import (
-    REPLAY_ADVICE,
-    Digest,
-    compute_field_crcs,
-    has_other_samples,
-)
-from ltps.torch.data.loader_adapter import LoaderAdapter, StateSubstitution
+from ltps.torch.data.batch_digest import REPLAY_ADVICE, Digest, compute_field_crcs
+from ltps.torch.data.batch_samples import BatchSample, BatchSamples
+from ltps.torch.data.data_events import log_restore
+from ltps.torch.data.loader_adapter import LoaderAdapter, Replay, StateSubstitution
 from ltps.torch.data.loader_cursor import Cursor, SourceRead
-from ltps.torch.data.loader_processes import reseed_processes
-from ltps.torch.restore.serialization import encode_value
-from ltps.worker.client import WorkerClient
+from ltps.torch.data.loader_processes import ProcessStates
+from ltps.worker.client import WorkerClient, get_current_client
 
-Replay = tuple[Iterator[Any] | None, list[Any]]
-"""The iterator, or None if `open_pass` can create it, and up to one replayed batch."""
+_Reload = Callable[[Cursor], Replay]
 
 
 class ReplayMismatchError(ConfigError):
@@ -49,186 +44,267 @@ class PassReplay:
     """Whether the caller has replayed the earlier passes."""
     can_rebuild_state: bool = False
     """Whether a ReplayMismatchError leads to a replay of all passes."""
+    is_full_replay: bool = False
+    """Whether this run of the script is that replay."""
 
     def seek_cursor(self) -> Replay:
         """Continue the pass at the cursor, or raise ReplayMismatchError."""
         adapter, cursor = self.adapter, self.cursor
-        if adapter.is_stateful and (read := cursor.last_read):
-            if self.is_same_launch:
-                result = self._load_last_state(read) or self._replay_without_state(read)
-                # A state omits the random numbers of loader processes, which a replay restores.
-                crcs = compute_field_crcs(result[1][0]) if result[1] else ()
-                has_processes = getattr(adapter.loader, "num_workers", 0)
-                if crcs == read.field_crcs or not has_processes:
-                    return result
-                del result
-            replay = self._verify_stateful_pass(read)
-            return replay or self._load_last_state(read) or self._replay_without_state(read)
-        result = adapter.reload_passes(cursor, self.is_continued)
-        if adapter.is_stateful:
-            adapter.digest = cursor.digest or adapter.digest
-        elif cursor.batch_index:
-            self._verify_samples(may_floats_differ=bool(self._find_changed_fields()))
-            if adapter.is_map_style and not (cursor.digest and cursor.digest.contents):
-                is_different = cursor.first_batch_crcs not in ((), adapter.first_batch_crcs)
-                if is_different and self.can_rebuild_state:
-                    raise ReplayMismatchError(cursor.epoch)
-                verify_first_batch(adapter, cursor)
-            elif fields := self._find_changed_fields():
-                del result  # Stops its processes.
-                result = self._verify_changed_fields(fields)
+        is_replay = adapter.is_stream() or cursor.reads.samples is None or self.is_full_replay
+        with log_restore(get_current_client(), cursor.batch_index, is_replay):
+            if adapter.is_stateful and cursor.last_read:
+                return self._seek_stateful_source(cursor.last_read)
+            if adapter.is_stateful or not cursor.batch_index:
+                result = self._reload_passes(cursor)
+                if cursor.batch_index and cursor.source_state is not None:
+                    adapter.continue_reads(cursor)
+                return result
+            if adapter.is_map_style or (adapter.is_sequence and cursor.reads.samples):
+                result = self._seek_by_indices()
+            else:
+                result = self._replay_stream()
             adapter.components.set_script_attributes(cursor.script_attributes)
+            return result
+
+    def _reload_passes(self, cursor: Cursor, loads_all: bool = False) -> Replay:
+        is_continued = self.is_continued
+        self.is_continued &= not self.adapter.is_persistent  # The next reload needs new processes.
+        return self.adapter.reload_passes(cursor, is_continued, loads_all)
+
+    def _seek_by_indices(self) -> Replay:
+        """Skip the trained batches. Load them all only if a batch may depend on earlier loads."""
+        adapter, cursor, saved = self.adapter, self.cursor, self.cursor.reads.samples
+        if saved is None:
+            return self._replay_unsampled_pass()
+        result = None
+        if adapter.is_sequence or not self.is_full_replay:
+            try:
+                result = self._compare_samples(saved, loads_all=False)
+            except ReplayMismatchError:
+                if self.can_rebuild_state or adapter.is_sequence:
+                    raise
+        result = result or self._compare_samples(saved, loads_all=True)
+        if saved.items:
+            adapter.continue_reads(cursor)
         return result
 
-    def _verify_samples(self, may_floats_differ: bool = False) -> None:
-        saved, actual = self.cursor.digest, self.adapter.digest
-        if saved and may_floats_differ:
-            actual = dataclasses.replace(actual, float_crcs=saved.float_crcs)
-        if saved and not saved.has_same_samples(actual, self.is_same_launch):
-            raise ReplayMismatchError(self.cursor.epoch)
+    def _compare_samples(self, saved: BatchSamples, loads_all: bool) -> Replay:
+        adapter, keys = self.adapter, {item.index: item.key for item in saved.items}
 
-    def _find_changed_fields(self) -> set[int]:
-        saved, actual = self.cursor.digest or self.adapter.digest, self.adapter.digest
+        def reload_pass(cursor: Cursor) -> Replay:
+            result = self._reload_passes(cursor, loads_all)
+            actual_keys = {item.index: item.key for item in adapter.reads.list_samples()}
+            if keys and not (actual_keys == keys and adapter.has_reached(cursor)):
+                raise ReplayMismatchError(cursor.epoch)
+            return result
+
+        result, changed, random_fields = self._explain_changes(saved, reload_pass)
+        if adapter.unseeded_fields:  # The skipped loads may have left state in the dataset.
+            is_fresh = self.is_full_replay or not adapter.may_hide_state
+            is_unseeded = is_fresh and random_fields <= adapter.unseeded_fields
+            is_accepted = is_unseeded or not changed.issuperset(saved.varying_fields)
+        else:
+            is_accepted = loads_all and random_fields <= changed
+        if random_fields and not is_accepted:
+            raise ReplayMismatchError(self.cursor.epoch)
+        return result
+
+    def _replay_unsampled_pass(self) -> Replay:
+        """An earlier release has saved a digest of all indices, and the CRCs of the first batch."""
+        cursor, crcs = self.cursor, self.cursor.first_batch_crcs
+
+        def reload_pass(cursor: Cursor) -> Replay:
+            result, digest = self._reload_passes(cursor), cursor.reads.digest
+            is_lost = crcs not in ((), self.adapter.first_batch_crcs) and self.can_rebuild_state
+            if is_lost or (digest and not digest.has_same_samples(self.adapter.index_digest)):
+                raise ReplayMismatchError(cursor.epoch)
+            return result
+
+        is_compared = crcs and cursor.reads.digest
+        saved = BatchSamples((BatchSample(0, field_crcs=crcs),) if is_compared else ())
+        return self._explain_changes(saved, reload_pass)[0]
+
+    def _replay_stream(self) -> Replay:
+        adapter, cursor, saved = self.adapter, self.cursor, self.cursor.reads.digest
+        is_unverified = adapter.may_hide_state and not self.is_continued
+        digests: list[Digest] = []
+
+        def reload_pass(item: Cursor) -> Replay:
+            result = self._reload_passes(item)
+            if saved and item is cursor:
+                digests.append(self._get_loaded(saved))
+                if not digests[0].has_same_samples(digests[-1], self.is_same_launch):
+                    raise ReplayMismatchError(cursor.epoch)
+                fields = self._find_changed_fields(saved)
+                self._verify_order(may_floats_differ=bool(fields))
+                has_no_field = fields >= saved.find_fields() and not cursor.script_attributes
+                if fields and is_unverified and (self.can_rebuild_state or has_no_field):
+                    raise ReplayMismatchError(cursor.epoch)
+            return result
+
+        if saved is None:
+            return reload_pass(cursor)
+        result, changed, random_fields = self._explain_changes(saved, reload_pass)
+        if random_fields - changed:  # The first replay has left state in the source.
+            raise ReplayMismatchError(cursor.epoch)
+        return result
+
+    def _verify_order(self, may_floats_differ: bool = False) -> None:
+        saved, actual = self.cursor.reads.digest, self.adapter.reads.digest
+        if saved and actual:
+            if may_floats_differ:
+                actual = dataclasses.replace(actual, float_crcs=saved.float_crcs)
+            if not saved.has_same_samples(actual, self.is_same_launch):
+                raise ReplayMismatchError(self.cursor.epoch)
+
+    def _get_loaded(self, saved: Digest | BatchSamples) -> Any:
+        """Return the counterpart of `saved` for the latest reload."""
+        reads = self.adapter.reads
+        return reads.digest if isinstance(saved, Digest) else reads.samples
+
+    def _find_changed_fields(self, saved: Digest | BatchSamples) -> set[int]:
+        actual = self._get_loaded(saved)
         ignored = saved.find_process_fields(actual, self.is_same_launch)
         return saved.find_changed_fields(actual) - ignored
 
-    def _verify_changed_fields(self, fields: set[int]) -> Replay:
-        adapter, cursor, actual = self.adapter, self.cursor, self.adapter.digest
-        assert cursor.digest
-        has_no_field = fields >= cursor.digest.find_fields() and not cursor.script_attributes
-        is_unverified = adapter.may_hide_state and not self.is_continued
-        if is_unverified and (self.can_rebuild_state or has_no_field):
-            raise ReplayMismatchError(cursor.epoch)
-        is_continued = self.is_continued and not adapter.is_persistent
-        reload = functools.partial(adapter.reload_passes, is_continued=is_continued)
-        result = reload(cursor)
-        random_fields = actual.find_changed_fields(adapter.digest)
-        has_hidden_state = bool(random_fields - cursor.digest.find_changed_fields(actual))
-        if has_hidden_state or not actual.has_same_samples(adapter.digest, self.is_same_launch):
-            raise ReplayMismatchError(cursor.epoch)
-        if fields := fields - random_fields:
-            del result
-            self._require_script_dependence(fields, actual, reload)
-            result = reload(cursor)
-        return result
+    def _explain_changes(
+        self, saved: Digest | BatchSamples, reload: _Reload
+    ) -> tuple[Replay, set[int], set[int]]:
+        """Return a replay, its changed fields, and those that differ between two replays.
 
-    def _require_script_dependence(
-        self, fields: set[int], actual: Digest, reload: Callable[[Cursor], object]
-    ) -> None:
-        """Refuse `fields` unless they follow what a restore sets, as those of a curriculum do."""
-        adapter, cursor = self.adapter, self.cursor
+        Refuse other changes unless they follow what a restore sets, as those of a curriculum do.
+        """
+        adapter, cursor, result = self.adapter, self.cursor, reload(self.cursor)
+        actual, digest = self._get_loaded(saved), adapter.batch_digest
+        if not (changed := self._find_changed_fields(saved)):
+            return result, set(), set()
+        del result  # Stops its processes.
+        result = reload(cursor)
+        random_fields = actual.find_changed_fields(self._get_loaded(saved))
+        random_fields |= changed & digest.find_changed_fields(adapter.batch_digest)
+        if not (fields := changed - random_fields):
+            return result, changed, random_fields
+        del result
         attributes = (cursor.start_attributes or {}) | cursor.script_attributes
-        probes: list[tuple[StateSubstitution, Cursor]] = [
-            (adapter.substitute_initial_state, cursor)
+        probes: list[tuple[StateSubstitution, dict[str, Any] | None]] = [
+            (adapter.substitute_initial_state, cursor.start_attributes)
         ]
         if cursor.script_attributes:
-            edited = dataclasses.replace(cursor, start_attributes=attributes)
-            probes.append((contextlib.nullcontext, edited))
+            probes.append((contextlib.nullcontext, attributes))
         # Loader processes keep the script's variables as they were at the start of the pass.
-        for substitute_state, item in () if adapter.process_count else probes:
+        for substitute_state, values in () if adapter.process_count else probes:
             # The dataset may never have seen these values in this epoch.
             with substitute_state(), contextlib.suppress(Exception):
-                reload(item)
-                fields = fields - actual.find_changed_fields(adapter.digest)
+                reload(dataclasses.replace(cursor, start_attributes=values))
+                fields -= actual.find_changed_fields(self._get_loaded(saved))
         if fields:
             raise ReplayMismatchError(cursor.epoch, fields)
+        return reload(cursor), changed, random_fields
 
-    def _verify_stateful_pass(self, read: SourceRead) -> Replay | None:
-        """Compare all trained batches. Return None if the caller must seek the cursor.
-
-        A state_dict may hold what no replay reproduces, such as a level that the script sets. Other
-        batches are thus refused only if the replay has reached the position of that state.
-        """
-        adapter, cursor = self.adapter, self.cursor
-        try:
-            iterator, batches = self._read_from_start(read, cursor)
-        except Exception:  # Data that was consumed may be gone, which the state does not need.
-            if getattr(adapter.loader, "next_iter_state", None):
-                adapter.loader.next_iter_state = None
-            return None
-        if not (fields := self._find_changed_fields()):
-            return iterator, batches
-        del iterator
-        actual, crcs = adapter.digest, set(compute_field_crcs(batches))
-        state, saved_state = (
-            encode_value(item, "state_dict")
-            for item in (adapter.get_source_state(), cursor.source_state)
-        )
-        if result := self._load_last_state(read):
-            last_crcs = set(compute_field_crcs(result[1]))
-            if last_crcs.isdisjoint(crcs) or (last_crcs != crcs and state != saved_state):
-                return result
-        else:
-            adapter.digest = actual
-            self._verify_samples()
+    def _seek_stateful_source(self, read: SourceRead) -> Replay:
+        """Load the state from before the last batch, if that yields the batch again."""
+        adapter = self.adapter
+        is_repeatable = None if self.is_same_launch else self._compare_leading_batches(read)
+        result = None if adapter.is_stream() else self._load_last_state(read)
+        if result is None:
+            result = self._read_from_start(read, self.cursor, self.cursor.batch_index)
+            self._verify_order()
+            return result
+        crcs = compute_field_crcs(result[1][0])
+        has_processes = getattr(adapter.loader, "num_workers", 0)
+        if crcs == read.field_crcs or not (has_processes or is_repeatable):
+            return result
+        # Other fields differ. A generator that no state holds may repeat them in a replay.
         del result
-        with reseed_processes(adapter.components.objects):
-            self._read_from_start(read, cursor, is_reseeded=True)
-        if fields := fields - actual.find_changed_fields(adapter.digest):
-            reload = functools.partial(self._read_from_start, read)
-            self._require_script_dependence(fields, actual, reload)
-        return None
+        if is_repeatable or (is_repeatable is None and self._compare_leading_batches(read)):
+            result = self._read_from_start(read, self.cursor, self.cursor.batch_index)
+            if (replayed_crcs := compute_field_crcs(result[1][:1] and result[1][0])) == crcs:
+                if fields := self._find_changed_fields(self.cursor.reads.digest or Digest()):
+                    raise ReplayMismatchError(self.cursor.epoch, fields)
+                return result
+            if replayed_crcs == read.field_crcs:
+                return result
+            del result
+        if result := self._load_last_state(read):
+            return result
+        raise ReplayMismatchError(self.cursor.epoch)
 
-    def _read_from_start(
-        self, read: SourceRead, cursor: Cursor, is_reseeded: bool = False
-    ) -> Replay:
-        """With `is_reseeded`, the reads after the first draw other random numbers."""
+    def _compare_leading_batches(self, read: SourceRead) -> bool:
+        """Refuse changed ones. Return whether they are exactly the trained ones, or unknown."""
+        adapter, items = self.adapter, self.cursor.reads.list_samples()
+
+        def reload_batches(cursor: Cursor) -> Replay:
+            result = self._read_from_start(read, cursor, len(items))
+            # The script may have edited the state, which no replay reproduces.
+            pairs = zip(items, adapter.reads.list_samples(), strict=False)
+            kept = itertools.takewhile(lambda pair: pair[0].key == pair[1].key, pairs)
+            samples = BatchSamples(tuple(actual for _, actual in kept))
+            adapter.reads = dataclasses.replace(adapter.reads, samples=samples)
+            return result
+
+        if not items:
+            return True
+        try:
+            self._explain_changes(BatchSamples(items), reload_batches)
+        except ReplayMismatchError:
+            raise
+        except Exception:  # Data that was consumed may be gone, which the state does not need.
+            self._discard_pending_state()
+            return False
+        actual = adapter.reads.list_samples()
+        return [item.field_crcs for item in items] == [item.field_crcs for item in actual]
+
+    def _read_from_start(self, read: SourceRead, cursor: Cursor, batch_count: int) -> Replay:
         adapter = self.adapter
         start = dataclasses.replace(cursor, batch_index=0, source_state=read.start_state)
         iterator, batches = adapter.reload_pass(start)
+        assert iterator is not None
+        states = {item.index: item.random_states for item in cursor.reads.list_samples()}
         with contextlib.suppress(StopIteration):
-            for index in range(cursor.batch_index):
-                if is_reseeded and index == 1:
-                    adapter.generators.reseed_generators(adapter.generators.get_states(), 0)
+            for index in range(batch_count):
                 WorkerClient.script_clock.replayed_batch_count += 1
+                adapter.generators.set_states(states.get(index, {}))
                 batches = [adapter.read_batch(iterator)]
         return iterator, batches
 
-    def _replay_without_state(self, read: SourceRead) -> Replay:
-        result = self._read_from_start(read, self.cursor)
-        self._verify_samples()
-        return result
-
     def _load_last_state(self, read: SourceRead) -> Replay | None:
         """Return an iterator that has just yielded a field which only the last batch has."""
-        adapter, cursor = self.adapter, self.cursor
+        reads = self.cursor.reads
         # The state at the start of a pass shows nothing about the later ones.
-        if cursor.batch_index == 1 or not read.field_crcs:
+        if self.cursor.batch_index == 1 or not read.field_crcs:
             return None
-        try:
-            iterator, batches = self._repeat_read(read)
-            if compute_field_crcs(batches[0]) != read.field_crcs:
-                expected = set(read.field_crcs) - set(compute_field_crcs(next(iterator, None)))
-                iterator, batches = self._repeat_read(read)
-                if expected.isdisjoint(compute_field_crcs(batches[0])):
-                    return None
-        except Exception:  # If the state is not the cause, the replay without it raises this too.
-            if getattr(adapter.loader, "next_iter_state", None):
-                adapter.loader.next_iter_state = None  # torchdata would load it again.
-            return None
-        adapter.digest = (cursor.digest or adapter.digest).enter_process()
-        return iterator, batches
+        index, states = reads.last_process_index, reads.process_states
+        states = states and states | {index: states[index] | reads.last_states}
+        # A dataset may also draw its order when its process starts, from the initial seed.
+        for process_states in (states, {}) if any(states.values()) else ({},):
+            try:
+                iterator, batch = self._repeat_read(read, process_states)
+                if compute_field_crcs(batch) != read.field_crcs:
+                    expected = set(read.field_crcs) - set(compute_field_crcs(next(iterator, None)))
+                    iterator, batch = self._repeat_read(read, process_states)
+                    if expected.isdisjoint(compute_field_crcs(batch)):
+                        continue
+            except Exception:  # If the state is not the cause, a replay raises this too.
+                self._discard_pending_state()
+                continue
+            self.adapter.continue_reads(self.cursor)
+            return iterator, [batch]
+        return None
 
-    def _repeat_read(self, read: SourceRead) -> tuple[Iterator[Any], list[Any]]:
+    def _repeat_read(self, read: SourceRead, process_states: ProcessStates) -> tuple[Any, Any]:
         adapter = self.adapter
-        iterator, _ = adapter.reload_pass(
-            dataclasses.replace(self.cursor, batch_index=1, source_state=read.source_state)
-        )
+        adapter.initial_process_states = process_states
+        try:
+            iterator, _ = adapter.reload_pass(
+                dataclasses.replace(self.cursor, batch_index=1, source_state=read.source_state)
+            )
+        finally:
+            adapter.initial_process_states = {}
+        assert iterator is not None
         adapter.generators.set_states(read.random_states)
-        return iterator, [adapter.read_batch(iterator)]
+        WorkerClient.script_clock.replayed_batch_count += 1
+        return iterator, adapter.read_batch(iterator, sampled=())
 
-
-def verify_first_batch(adapter: LoaderAdapter, cursor: Cursor) -> None:
-    """For a cursor that has no digest of its batches."""
-    saved, actual = cursor.first_batch_crcs, adapter.first_batch_crcs
-    if adapter.is_map_style and actual:
-        is_different = bool(saved) and has_other_samples(
-            saved,
-            actual,
-            lambda: compute_field_crcs(adapter.reload_outer_batch(is_last=False)),
-            lambda: compute_field_crcs(adapter.reload_outer_batch(is_last=True)),
-        )
-    else:
-        is_different = bool(saved) and set(saved).isdisjoint(actual)
-    if is_different:
-        raise ReplayMismatchError(cursor.epoch)
+    def _discard_pending_state(self) -> None:
+        if getattr(self.adapter.loader, "next_iter_state", None):
+            self.adapter.loader.next_iter_state = None  # torchdata would load it again.

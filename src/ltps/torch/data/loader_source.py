@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ltps.torch.data.batches import Batch, DataEnd
-from ltps.torch.data.data_events import FirstBatches
+from ltps.torch.data.data_events import FirstBatches, report_stream
 from ltps.torch.data.epoch_reader import EpochReader
 from ltps.torch.data.loader_adapter import LoaderAdapter, StateSubstitution
 from ltps.torch.data.loader_cursor import Cursor
@@ -19,7 +19,7 @@ from ltps.torch.data.loader_history import (
     select_passes,
 )
 from ltps.torch.data.loader_position import Position, convert_position
-from ltps.torch.data.loader_replay import PassReplay, ReplayMismatchError, verify_first_batch
+from ltps.torch.data.loader_replay import PassReplay, ReplayMismatchError
 from ltps.torch.restore.loop_counters import LoopCounters
 from ltps.torch.restore.loop_draws import LoopDraws
 from ltps.torch.restore.random_state import GeneratorSet, select_changed
@@ -107,6 +107,8 @@ class LoaderSource:
         if not self._stop_epoch or loader is not self._adapter.loader:
             self._adapter = LoaderAdapter(loader, self._substitute_initial_state)
             self._first_batches = FirstBatches(get_current_client())
+            if self._adapter.is_stream():
+                report_stream(get_current_client(), loader)
             self._has_several_loaders, self._is_loader_tested = bool(self._stop_epoch), False
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
         self._stop_epoch += epoch_count
@@ -322,7 +324,9 @@ class LoaderSource:
 
         A source that is not replayed up to the position gives another batch.
         """
-        samples = list(self.generate_sample()) if self._adapter.is_stateful else []
+        has_last_read = self.pending_position and self.pending_position.cursor.last_read
+        needs_sample = self._adapter.is_stateful and not has_last_read
+        samples = list(self.generate_sample()) if needs_sample else []
         self.seek_position()
         return self._samples or samples, self._adapter.generators
 
@@ -341,6 +345,7 @@ class LoaderSource:
                 is_same_launch=position.launch_id == self._launch_id,
                 is_continued=is_continued,
                 can_rebuild_state=self._can_rebuild_state(),
+                is_full_replay=self._is_full_replay,
             )
             reader = EpochReader(adapter, position.cursor, self._partition[0], self._may_read_ahead)
             try:
@@ -387,13 +392,16 @@ class LoaderSource:
                 attributes = cursor.start_attributes or adapter.components.get_attributes()
                 cursors.append(dataclasses.replace(cursor, start_attributes=attributes))
             for item in cursors:
-                self._samples = adapter.reload_pass(item)[1] or self._samples
-                self._record_pass(item, item.batch_index)
-                self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs
+                self._samples = adapter.reload_pass(item, is_full)[1] or self._samples
+                self._record_pass(item, item.batch_index, is_replay=True)
+                saved, actual = item.reads.samples, adapter.reads.samples
+                self._has_lost_state = cursor.first_batch_crcs != adapter.first_batch_crcs or bool(
+                    saved and actual and saved.find_changed_fields(actual)
+                )
                 self._rebuild_lost_state()
             self._is_loader_tested = True
-            saved = [item.first_batch_crcs for item in last_passes if item.epoch == cursor.epoch]
-            if may_raise and any(saved) and set(saved[0]).isdisjoint(adapter.first_batch_crcs):
+            crcs = [item.first_batch_crcs for item in last_passes if item.epoch == cursor.epoch]
+            if may_raise and any(crcs) and set(crcs[0]).isdisjoint(adapter.first_batch_crcs):
                 raise ReplayMismatchError(cursor.epoch)
         if history is None:
             self._history = None
@@ -406,8 +414,10 @@ class LoaderSource:
             return
         self._has_lost_state = cursor.first_batch_crcs not in ((), adapter.first_batch_crcs)
         self._rebuild_lost_state()
-        if self.owed_batch_count:  # Otherwise no batch of this pass was trained.
-            verify_first_batch(adapter, cursor)
+        crcs = set(cursor.first_batch_crcs)
+        # Without owed batches, none of this pass was trained.
+        if self.owed_batch_count and crcs and crcs.isdisjoint(adapter.first_batch_crcs):
+            raise ReplayMismatchError(cursor.epoch)
 
     def _rebuild_lost_state(self) -> None:
         """Run the script again for a full replay, if that can help."""
@@ -433,9 +443,12 @@ class LoaderSource:
             self._record_pass(cursor, reader.read_count)
             self._reader = None
 
-    def _record_pass(self, cursor: Cursor, read_count: int) -> None:
+    def _record_pass(self, cursor: Cursor, read_count: int, is_replay: bool = False) -> None:
         if read_count:
-            cursor = describe_pass(cursor, read_count, self._adapter.generators.get_states())
+            # The replay of a map-style pass undoes the draws of its loads.
+            is_undone = is_replay and self._adapter.is_map_style
+            states = {} if is_undone else self._adapter.generators.get_states()
+            cursor = describe_pass(cursor, read_count, states, is_first=self._history == ())
             self._last_passes = (cursor,)
             if self._adapter.may_hide_state or self._adapter.is_persistent:
                 self._history = append_pass(self._history, cursor, self._max_log_entry_count)

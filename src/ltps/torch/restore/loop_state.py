@@ -238,6 +238,8 @@ class LoopState:
         """Load the checkpoint of `start`. Only a stateless loop rejoins at a later step."""
         self.restore_states(start.restored_states, start.first_step)
         first_absent_step = max(start.first_absent_step, self.next_step)
+        if start.is_rejoining and isinstance(self.source, FunctionSource):
+            self.source.verifier.add_lost_steps(range(self.next_step, first_absent_step))
         if start.is_rejoining and start.step > first_absent_step:
             count = start.step - first_absent_step
             if isinstance(self.source, FunctionSource):

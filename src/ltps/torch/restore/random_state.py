@@ -1,5 +1,6 @@
 """Comparable, serializable states of the random generators of PyTorch, NumPy and Python."""
 
+import array
 import contextlib
 import random
 from collections.abc import Iterable, Iterator, Mapping
@@ -28,6 +29,16 @@ def select_changed(states: States, reference: States) -> States:
     return {name: state for name, state in states.items() if state != reference.get(name)}
 
 
+def pack_changed(states: States, reference: States) -> States:
+    """Like `select_changed`, for states that are only set again: 625 integers encode slowly."""
+    return {
+        name: [state[0], array.array("I", state[1]).tobytes(), state[2]]
+        if isinstance(state, tuple)
+        else state
+        for name, state in select_changed(states, reference).items()
+    }
+
+
 def get_generator_state(generator: Any) -> Any:
     if isinstance(generator, torch.Generator):
         return generator.get_state().numpy().tobytes()
@@ -42,7 +53,10 @@ def set_generator_state(generator: Any, state: Any) -> None:
     if isinstance(generator, torch.Generator):
         generator.set_state(torch.frombuffer(bytearray(state), dtype=torch.uint8))
     elif generator is random or isinstance(generator, random.Random):
-        generator.setstate(state)
+        is_packed = isinstance(state, list)
+        generator.setstate(
+            (state[0], (*array.array("I", state[1]),), state[2]) if is_packed else state
+        )
     elif isinstance(generator, np.random.Generator):
         generator.bit_generator.state = _unpack_arrays(state)
     else:
