@@ -37,9 +37,25 @@ And a returning coordinator whose rerun was refused kept an abandoned model of t
 The abandoned `DIR/best` still stayed. It is now removed too, but only if its checkpoint precedes the newest branch: a refused launch restores nothing, so the record's base may be older than a valid best.
 
 **Limits.** The logs of a returning coordinator's host name the abandoned steps, so `ltps verify` reports promise 4, and the launch exits with 6 if the branch has not reached them. The manual says to empty that directory; moving `DIR/logs` does not suffice, since the host sends its own logs again.
-A launch without `--resume` starts no branch if, after a reboot, it has every store that its backup records: that equals an ordinary relaunch. A store that joined after the backup can then still outrank it; that case has an expected failure too.
 
-**Open.** A launch without `--resume` that misses a server starts no branch, since a newer checkpoint that arrives late must still be restored (promise 4). [Stopping that launch](bug-resume-below-the-saved-step.md) was tried and undone.
-tests/known_issues/test_abandoned_histories.py.
+## A backup that is resumed without `--resume`
+
+After a reboot, that launch equals an ordinary one, so it starts no branch: a newer checkpoint that arrives late must still be restored (promise 4).
+The host that was missing, or that had joined after the backup, later outranked the delivered steps, with exit code 0.
+
+Nothing shows the revert at that launch, but something does when the two sides meet. Every grant reads a majority, so it knows each earlier grant that led to a checkpoint.
+A record now has the highest generation of each leader that it knows. Two stores of which neither knows the grant of the other's newest checkpoint have diverged (checkpoint/lineage.py).
+The launch exits with 2, or a running job refuses the host.
+
+| Option | Result |
+|---|---|
+| [Stop the launch that resumes the backup](bug-resume-below-the-saved-step.md) | Tried and undone: every power loss with one host down needed an operator |
+| Detect copied files by their birth time | Not built: it misses a volume's snapshot, and flags stores that were moved to another disk |
+| Let the side with a majority win | Not built: both sides use the same checkpoint ids, so the other side's stores would have to be erased |
+| Compare what the records know | Chosen. It needs no clock, and costs about 40 bytes per leader in the record |
+
+The exhaustive quorum model asserts that no two stores count as diverged unless a disk was reverted. It refuted the first version within seconds: a launch from an imported copy knew the reserved generation,
+but not its leader. The metadata now has both. A branch supersedes only the stores that were absent when it began; otherwise a backup that was resumed after a branch would lose to it.
+The first version also ended the launch at the registration, so hosts that had not yet found the coordinator waited for the whole stall timeout.
 
 **Tests.** tests/recovery/test_abandoned_histories.py, `test_host_that_returns_after_a_forced_resume_does_not_revive_its_checkpoint` and `test_stores_of_diverged_branches_are_refused`.

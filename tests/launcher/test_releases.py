@@ -63,6 +63,7 @@ def test_run_starts_another_job_and_resumes(jobs, release):
     job_file = write_job(jobs, release)
     job = jobs.run_job(job_file, overrides={"job.initial_checkpoint": jobs.directory / "old"})
     assert "unfinished" not in job.read_output()
+    assert "lack their job's logs" not in job.read_output()
     assert_equals_pytorch(job.load_model(), release, 2 * train.IDS[:3])
 
     def run_old(expected_exit_code, overrides):
@@ -136,6 +137,14 @@ def test_data_directory_of_a_failed_job_of_release_0_2_starts_no_job(tmp_path):
     for host in (directory / "hosts").rename(tmp_path / "data/hosts").iterdir():
         (owners / host.name).write_text(str(directory))
     assert "exit code 4" in CheckpointSource(tmp_path / "data").defect
+
+
+@pytest.mark.parametrize(("release", "has_warning"), [("0.1", True), ("0.2", True), ("0.3", False)])
+def test_stores_without_their_outcome_start_a_job_whose_verdict_says_so(jobs, release, has_warning):
+    copy = shutil.copytree(RELEASES / release / "hosts", jobs.directory / "copy" / "hosts")
+    job = jobs.run_job(write_job(jobs, release), overrides={"job.initial_checkpoint": copy})
+    assert_equals_pytorch(job.load_model(), release, 2 * train.IDS[:3])
+    assert ("lack their job's logs" in str(job.get_report()["verdict"])) == has_warning
 
 
 def test_export_of_a_failed_job_of_release_0_2_starts_no_job(jobs):

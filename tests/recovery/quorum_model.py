@@ -24,6 +24,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from ltps.checkpoint.format import CheckpointId, Manifest, PartInfo, get_part_names
+from ltps.checkpoint.lineage import Lineage
 from ltps.checkpoint.store import StaleGenerationError
 from ltps.control.messages import Slot, UpdateStores
 from ltps.coordinator.catalog import Catalog
@@ -182,6 +183,7 @@ class Model:
         self._subsets = list_subsets(range(bounds.server_count))
         self._run_leader = functools.cache(self._run_leader)
         self._apply_update = functools.cache(self._apply_update)
+        self._check_lineages = functools.cache(self._check_lineages)
         host_count = bounds.host_count
         self._get_server = functools.cache(lambda i, key: Server(i, self.objects[key], host_count))
 
@@ -192,6 +194,7 @@ class Model:
         while queue:
             state = queue.popleft()
             try:
+                self._check_lineages(state.stores)
                 for action, successor in self._list_successors(state):
                     if successor and successor not in origins:
                         origins[successor] = (state, action)
@@ -204,6 +207,16 @@ class Model:
                     trace.insert(0, action)
                 raise InvariantError(f"{error}, after {trace}") from None
         return len(origins)
+
+    def _check_lineages(self, stores: tuple[int, ...]) -> None:
+        reports = [read_store_report(self.objects[index]) for index in stores]
+        lineages = [
+            Lineage(report.record, max(report.manifest_ids), report.store_id)
+            for report in reports
+            if report.record and report.manifest_ids
+        ]
+        if any(itertools.starmap(Lineage.conflicts_with, itertools.combinations(lineages, 2))):
+            raise InvariantError("two stores count as diverged, although no disk was reverted")
 
     def _intern_object(self, value: object) -> int:
         index = self._indexes.setdefault(

@@ -8,6 +8,8 @@ from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
 from ltps.server.store_witness import get_witness_path
+from tests.launcher.scripts import ENDLESS_STEP_COUNT
+from tests.recovery.support import stop_job, wait_for_next_event
 from tests.support.jobs import run_ltps
 from tests.support.scripts import (
     BEST_SCORE,
@@ -39,20 +41,23 @@ class BackupHosts:
         for name in backup_names:
             shutil.copytree(jobs.directory / name, jobs.directory / "backup" / name)
 
+    def start_host(self, name, step_count, *flags, is_first=False, increment=1):
+        return self._jobs.start_node(
+            self._job_file,
+            name,
+            *flags,
+            run_coordinator=is_first,
+            worker_count=int(is_first),
+            server_count=1,
+            overrides={"job.step_count": step_count},
+            environment={"INCREMENT": str(increment)},
+        )
+
     def start_hosts(self, names, step_count, *flags, increment=1):
-        overrides = {"job.step_count": step_count}
-        if len(names) < 3:
-            overrides["cluster.stall_timeout_s"] = 25
+        flags += ("--set=cluster.stall_timeout_s=25",) * (len(names) < 3)
         return [
-            self._jobs.start_node(
-                self._job_file,
-                name,
-                *flags,
-                run_coordinator=name == names[0],
-                worker_count=int(name == names[0]),
-                server_count=1,
-                overrides=overrides,
-                environment={"INCREMENT": str(increment)},
+            self.start_host(
+                name, step_count, *flags, is_first=name == names[0], increment=increment
             )
             for name in names
         ]
@@ -85,6 +90,48 @@ def test_returning_host_does_not_replace_the_steps_that_followed_a_backup(jobs, 
     hosts.restore_backup()
     assert hosts.run_hosts(names, 4, *flags, increment=100) == 202
     assert hosts.run_hosts("abc", 8) == 206
+
+
+@pytest.mark.parametrize(
+    ("backup_names", "later_names"),
+    [("ab", "abc"), ("abc", "abd")],
+    ids=["missing_host", "host_that_joined_later"],
+)
+def test_launch_stops_if_a_host_returns_to_a_backup_that_was_resumed_as_an_ordinary_relaunch(
+    jobs, backup_names, later_names
+):
+    hosts = BackupHosts(jobs, backup_names)
+    hosts.run_hosts(later_names, 6)
+    hosts.restore_backup()
+    assert hosts.run_hosts(backup_names, 4, increment=100) == 202
+    hosts.clear_witnesses()  # The launch then waits for the returning host.
+    coordinator, *others = hosts.start_hosts(later_names, 8)
+    for host in coordinator, *others:
+        wait_for_exit(host, 180, ExitCode.INVALID_INPUT)
+    assert "has diverged" in coordinator.read_output()
+    assert coordinator.load_model()["counts"].item() == 202
+    for name in later_names:
+        shutil.copytree(jobs.directory / name / "hosts", jobs.directory / "all" / name)
+    export = run_ltps("export", jobs.directory / "all", jobs.directory / "x", expected_exit_code=1)
+    assert "has diverged" in export.stderr
+    shutil.rmtree(jobs.directory / later_names[-1])
+    assert hosts.run_hosts(later_names, 8) == 206
+
+
+def test_running_job_refuses_a_host_with_the_steps_that_a_backup_has_undone(jobs):
+    hosts = BackupHosts(jobs, "ab")
+    hosts.clear_witnesses()
+    hosts.run_hosts("abc", 6, "--resume")  # Its branch outranks the launches that follow.
+    hosts.restore_backup()
+    assert hosts.run_hosts("ab", 4, increment=100) == 202
+    start_time = time.time()
+    job, _ = hosts.start_hosts("ab", ENDLESS_STEP_COUNT)
+    start = wait_for_next_event(job, "generation_started", start_time, timeout_s=90)
+    returning = hosts.start_host("c", ENDLESS_STEP_COUNT, "--set=cluster.stall_timeout_s=25")
+    wait_for_exit(returning, 180, ExitCode.INVALID_INPUT)
+    assert "has diverged" in returning.read_output()
+    stop_job(job)
+    assert job.read_events("generation_started")[-1] == start
 
 
 def test_returning_coordinator_does_not_export_an_abandoned_best_checkpoint(jobs):

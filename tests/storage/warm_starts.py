@@ -30,7 +30,8 @@ def start_warm(model=MODEL, shard_count=3, buffers=None, **job):
             yield data
 
     worker_states = {0: WorkerState(0, safetensors.numpy.save(buffers or {}), b"")}
-    worker_states, message = merge_buffers(worker_states, b"".join(read_patch("workers")))
+    worker_states, notices = merge_buffers(worker_states, b"".join(read_patch("workers")))
+    message = notices[0].message
     states = create_states(shard_count, model, is_warm_start=True)
     for state in states:
         load_shard_part([state], state.shard, shard_count, read_patch(f"shard-{state.shard}"))

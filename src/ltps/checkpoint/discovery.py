@@ -1,11 +1,13 @@
 """Finds the stores of a run below a directory. Importing it loads no kernel."""
 
+import itertools
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
 from ltps.checkpoint.file_system import LocalFileSystem
 from ltps.checkpoint.format import CheckpointError
+from ltps.checkpoint.lineage import Lineage
 from ltps.checkpoint.records import GenerationRecord
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
 from ltps.checkpoint.store import CHECKPOINTS_DIRECTORY, GRANT_FILE, StoreReader
@@ -110,9 +112,19 @@ def select_run(stores: list[StoreReader]) -> tuple[list[StoreReader], Generation
     records = [record for record in records if record.history_id not in discarded_ids]
     records = [record for record in records if record.history_id in history_directories] or records
     newest = max(records, key=GenerationRecord.get_order, default=None)
-    if newest and any(map(newest.has_diverged, records)):
+    pairs = itertools.combinations(filter(None, map(_read_lineage, selected)), 2)
+    has_conflict = any(first.conflicts_with(second) for first, second in pairs)
+    if newest and (has_conflict or any(map(newest.has_diverged, records))):
         raise CheckpointError(
             f"run {newest.history_id} has diverged: two launches continued it on different stores; "
             "pass only the directories of one of them"
         )
     return selected, newest
+
+
+def _read_lineage(store: StoreReader) -> Lineage | None:
+    """Return None for a collected copy, which no later launch updates."""
+    record, manifests = store.read_record(), store.list_manifests()
+    if not (record and record.voter_sets and manifests):
+        return None
+    return Lineage(record, manifests[-1].checkpoint_id, store.read_store_id())

@@ -115,6 +115,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     validators: ValidatorRecord | None = None
     branch_ids: list[str] = []
     """One for each launch that accepted a checkpoint although a store may have a newer one."""
+    branch_store_ids: list[str] = []
+    """The stores with which the newest branch began. It abandons only what the others hold."""
 
     @property
     def first_generation(self) -> int:
@@ -159,6 +161,8 @@ class GenerationRecord(msgspec.Struct, frozen=True, kw_only=True):
     run: RunRecord = RunRecord()
     counts_hosts: bool = False
     """Whether a saved manifest is on two of the voters' hosts. Releases up to 0.3 count stores."""
+    leader_generations: dict[str, int] = {}
+    """The highest generation that each leader is known to have proposed. See Lineage."""
 
     def get_order(self) -> tuple[int, int, str, int, int]:
         """Return a key by which a grant precedes its completion, and that the next grant."""

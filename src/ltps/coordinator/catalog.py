@@ -79,6 +79,8 @@ class Catalog:
         """The newest one that this leader has started, and whose manifests it thus all knows."""
         self._inherited_manifest = metadata.manifest
         self._inherited_generation = metadata.reserved_generation
+        self._leader_generations = dict(metadata.leader_generations)
+        """Of all records that this leader has seen, not only of the highest."""
         self._grant: GenerationRecord | None = None
         self._proposed: GenerationRecord | None = None
         self._grant_time = clock.now
@@ -98,6 +100,8 @@ class Catalog:
         self._retention: messages.Retention | None = None
         self._requests: dict[Member, _Request] = {}
         self._request_numbers = itertools.count()
+        if self.record:
+            self._merge_record(self.record)
 
     @property
     def manifest(self) -> Manifest | None:
@@ -132,10 +136,12 @@ class Catalog:
         """Set fields of `run`. The next grant or `replicate_state` writes them."""
         self._run_changes = self._run_changes | changes
 
-    def start_branch(self) -> None:
+    def start_branch(self, servers: list[Member]) -> None:
         """Make the next grant abandon every newer checkpoint that a missing store holds."""
         if self._proposer not in self.run.branch_ids:
             self.update_run(branch_ids=[*self.run.branch_ids, self._proposer])
+            store_ids = [report.store_id for _, report in list_voting_stores(servers)]
+            self.update_run(branch_store_ids=store_ids)
 
     def add_manifest(self, manifest: Manifest) -> None:
         if self.saved is None or manifest.checkpoint_id >= self.saved.checkpoint_id:
@@ -254,6 +260,7 @@ class Catalog:
             base=previous.base if previous else None,
             run=self.run,
             counts_hosts=True,
+            leader_generations=dict(sorted(self._leader_generations.items())),
         )
         self._propose_record(record, servers)
         return record
@@ -395,11 +402,14 @@ class Catalog:
         """Return a generation that no launch from an imported copy will use again."""
         leadership = self._leadership
         generation = max(self.generation, self._inherited_generation, self.run.first_generation) + 1
+        self._leader_generations[self._proposer] = generation
         if self.saved is None:
             return generation
         if leadership.metadata.reserved_generation != generation:
             leadership.metadata = msgspec.structs.replace(
-                leadership.metadata, reserved_generation=generation
+                leadership.metadata,
+                reserved_generation=generation,
+                leader_generations=dict(self._leader_generations),
             )
         stored = leadership.stored_metadata
         if stored.reserved_generation != generation and stored.manifest == self.saved:
@@ -501,7 +511,7 @@ class Catalog:
         if self._get_history_ids() & self._discarded_ids:
             self.record = self.saved = self.history_id = None
             self.generation = self._inherited_generation = 0
-            self._manifests, self._run_changes = {}, {}
+            self._manifests, self._run_changes, self._leader_generations = {}, {}, {}
             self._leadership.metadata = JobMetadata(indexes=self._leadership.metadata.indexes)
         for member in servers:
             member.stores = [
@@ -550,6 +560,9 @@ class Catalog:
 
     def _merge_record(self, record: GenerationRecord) -> None:
         self.generation = max(self.generation, record.generation)
+        known = self._leader_generations
+        for leader, generation in record.leader_generations.items() - known.items():
+            known[leader] = max(generation, known.get(leader, 0))
         if self.history_id in (None, record.history_id) and (
             self.record is None or record.get_order() > self.record.get_order()
         ):

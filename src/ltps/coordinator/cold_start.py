@@ -14,6 +14,10 @@ from ltps.coordinator.errors import JobError, RecoveryBlockedError, format_names
 from ltps.coordinator.replicas import list_voting_stores
 from ltps.exchange.assignment import ExitCode
 
+_BACKUP_WARNING = (
+    "If a disk was restored from a backup or a snapshot, saved steps are trained again"
+)
+
 
 class StoreCheck(NamedTuple):
     needs_branch: bool = False
@@ -44,13 +48,19 @@ def check_stores(cluster: Cluster) -> StoreCheck:
         has_lost_store = record and not intact_ids.issuperset(chain(*record.voter_sets))
         # The record of a backup does not name the stores that joined the run later.
         may_be_backup = record and request.is_resume_forced and request.host_run
-        return StoreCheck(needs_branch=bool(has_lost_store or may_be_backup))
+        warning = (
+            "a checkpoint store was replaced or reverted, and no host's memory shows that the "
+            f"others are current. {_BACKUP_WARNING}"
+        )
+        return StoreCheck(
+            bool(has_lost_store or may_be_backup), warning if has_lost_store else None
+        )
     timeout_s = get_pre_stall_timeout(cluster.config)
     if cluster.clock.now - cluster.declaration_time < timeout_s:
         raise RecoveryBlockedError(f"{wait_reason}, and have {timeout_s:g} s")
     warning = (
         f"starting after {timeout_s:g} s although only {state}: "
-        "the others' stores were not searched for a newer checkpoint"
+        f"the others' stores were not searched for a newer checkpoint. {_BACKUP_WARNING}"
     )
     # Unless the operator has given them up, late servers can still bring a newer checkpoint.
     is_loss_accepted = request.is_resume_forced or len(servers) >= expected_count

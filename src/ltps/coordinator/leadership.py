@@ -29,6 +29,8 @@ class JobMetadata(msgspec.Struct, frozen=True):
     indexes: list[IndexRecord] = []
     reserved_generation: int = 0
     """Written before any store is asked to grant it."""
+    leader_generations: dict[str, int] = {}
+    """As in the record for which `reserved_generation` was reserved."""
 
     @property
     def is_provisional(self) -> bool:

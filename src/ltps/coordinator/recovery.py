@@ -64,7 +64,7 @@ class RecoveryAttempt:
         self._find_replicas()
         self._check_first_worker(cluster.get_ready_workers(cluster.connectivity.usable_servers)[0])
         if self._store_check.needs_branch:
-            self._catalog.start_branch()
+            self._catalog.start_branch(self._servers)
         self._record = self._catalog.request_grant(self._servers)
         self.warm_start = WarmStartSelection(cluster, self._record.generation)
 

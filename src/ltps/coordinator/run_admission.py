@@ -6,6 +6,7 @@ on nothing else from each other until then. journal/run-identity.md has the alte
 
 import msgspec
 
+from ltps.checkpoint.lineage import Lineage
 from ltps.control import messages
 from ltps.control.run_identity import HostDescription, HostRun, RunIdentity
 from ltps.coordinator.cluster import Cluster
@@ -31,6 +32,11 @@ class RunAdmission:
         )
         self._pending: dict[PeerId, messages.Register] = {}
         self._announced: set[Member] = set()
+        self._lineages: dict[str | None, tuple[Lineage, str]] = {}
+        """By store id: its state when it first registered, and its location."""
+        if (record := cluster.catalog.record) and (saved := cluster.catalog.saved):
+            lineage = Lineage(record, saved.checkpoint_id, None)
+            self._lineages[None] = lineage, "the coordinator's metadata"
 
     def add_registration(self, source: PeerId, registration: messages.Register) -> None:
         self._pending[source] = registration
@@ -44,6 +50,7 @@ class RunAdmission:
                 continue
             try:
                 refusal = self._check_registration(registration)
+                refusal = refusal or self._check_lineages(registration)
             except JobError as error:
                 self.refusal = error.outcome
                 continue
@@ -252,6 +259,34 @@ class RunAdmission:
         return _create_refusal(
             registration, f"its stores hold run {format_names(sorted(other_ids))}"
         )
+
+    def _check_lineages(self, registration: messages.Register) -> Outcome | None:
+        """Refuse the host of a diverged store, or the launch if it has yet to choose a side."""
+        for report in registration.server_status.stores if registration.server_status else ():
+            record = report.record
+            if record is None or not report.manifest_ids or report.store_id in self._lineages:
+                continue
+            is_discarded = record.history_id in self._catalog.run.discarded_history_ids
+            if is_discarded or self._request.would_discard_run(record.run.restart_id):
+                continue
+            lineage = Lineage(record, max(report.manifest_ids), report.store_id)
+            location = f"host {registration.slot.host_id}"
+            for other, other_location in self._lineages.values():
+                if not lineage.conflicts_with(other):
+                    continue
+                reason = (
+                    f"run {record.history_id} has diverged, as after a restored backup: separate "
+                    f"launches saved step {lineage.checkpoint_id.step} on {location} and step "
+                    f"{other.checkpoint_id.step} on {other_location}; move away the directories "
+                    "of the side that you abandon"
+                )
+                outcome = Outcome(ExitCode.INVALID_INPUT, reason, is_refusal=True)
+                if not (self._cluster.run.is_accepted or self._membership.has_job_started):
+                    self._cluster.run.divergence = outcome
+                elif not registration.has_job_started:
+                    return outcome
+            self._lineages[report.store_id] = lineage, location
+        return None
 
     def _must_release_stores(self, registration: messages.Register) -> bool:
         """Return whether the host has offered stores that this launch has no reason to use."""

@@ -43,6 +43,8 @@ class RunTracker:
         """Those whose launchers have `--restart`."""
         self.is_directory_elsewhere = False
         """Whether the stores' run still has another output directory on this host."""
+        self.divergence: Outcome | None = None
+        """The refusal of a launch whose stores have continued the run independently."""
         self.check_warm_start: Callable[[], None] = lambda: None
         """Raises until the warm start is known to be usable."""
         self.repeated_request: FinishRequested | None = None
@@ -100,6 +102,8 @@ class RunTracker:
         if self._membership.has_job_started or self._catalog.has_committed:
             self._catalog.check_quorum(servers)
             return
+        if self.divergence:
+            raise JobError.from_outcome(self.divergence)
         catalog, inputs = self._catalog, self._collect_inputs()
         self._restore_local_record()
         self._apply_restart(servers)

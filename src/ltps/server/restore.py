@@ -28,7 +28,6 @@ from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopR
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.link.interfaces import Message, NodeContext, T
 from ltps.logs.control_events import ShardRestored
-from ltps.logs.table_events import ModelNotice
 from ltps.server.store_service import StoreService
 from ltps.tensors.initializers import InitialStateError, check_initial_state, create_initial_state
 from ltps.tensors.keyed_store import TableMemoryError
@@ -183,8 +182,9 @@ class ShardRestore:
     def _decode_part(self, load: _Load, pieces: Iterable[bytes]) -> None:
         events, source, part = self._context.events, load.source, load.location.part
         if part == get_patch_name(WORKERS_PART):
-            self.worker_states, message = merge_buffers(self.worker_states, b"".join(pieces))
-            events.emit(ModelNotice(message))
+            self.worker_states, notices = merge_buffers(self.worker_states, b"".join(pieces))
+            for notice in notices:
+                events.emit(notice)
         elif source is None:
             self.worker_states = decode_workers_part(b"".join(pieces))
         elif part == get_patch_name(get_shard_part_name(source)):

@@ -8,7 +8,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from ltps.checkpoint.discovery import COLLECTED_STORE_NAME, OUTDATED_STORE_NAME
+from ltps.checkpoint.discovery import (
+    COLLECTED_STORE_NAME,
+    OUTDATED_STORE_NAME,
+    get_output_directory,
+)
 from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
 from ltps.checkpoint.format import CheckpointError, ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
@@ -16,6 +20,7 @@ from ltps.checkpoint.parts import select_model_buffers
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
 from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
 from ltps.exchange.assignment import ExitCode
+from ltps.logs.event_log import list_logs
 from ltps.tensors.keyed_store import LAST_STEPS, MIN_STEP
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec
@@ -46,6 +51,7 @@ class CheckpointSource:
         is_stopped = outcome is None or outcome.exit_code == ExitCode.TERMINATED
         is_final = manifest.is_final or (directory / SCORE_FILE_NAME).exists()
         self._is_complete = not is_stopped or (is_final and not _is_unfinished(newest))
+        self._is_outcome_unknown = _lacks_legacy_logs(newest, directory)
         self.defect = self._find_defect(newest, _find_run_checkpoint(directory, newest))
         """Why this host cannot serve the checkpoint, although another one may."""
 
@@ -76,6 +82,11 @@ class CheckpointSource:
         manifest = self._manifest
         suffix = "" if self._is_complete else " of an unfinished job"
         plan = WarmStartPlan(layout, f"{description} (step {self.parent.step}{suffix})", False)
+        if self._is_outcome_unknown:
+            plan.summary.warning = (
+                "these stores of ltps 0.1 or 0.2 lack their job's logs, which alone show whether "
+                "it failed; check the model, or pass that job's whole output directory"
+            )
         mapped = MappedCheckpoint(manifest, self._checkpoint.find_shard_parts())
         unused = {saved.name: saved for saved in manifest.model.parameters}
         by_key = {key: saved for saved in unused.values() for key in (saved.name, *saved.aliases)}
@@ -169,6 +180,16 @@ def _find_run_checkpoint(directory: Path, checkpoint: SavedCheckpoint) -> SavedC
             if newest.manifest.history_id == checkpoint.manifest.history_id:
                 return newest
     return checkpoint
+
+
+def _lacks_legacy_logs(checkpoint: SavedCheckpoint, directory: Path) -> bool:
+    """A job's outcome does not apply to its best checkpoint."""
+    if (checkpoint.record and checkpoint.record.run.inputs) or (
+        directory / SCORE_FILE_NAME
+    ).exists():
+        return False
+    directories = filter(None, map(get_output_directory, checkpoint.stores))
+    return not any(map(list_logs, directories))
 
 
 def _is_unfinished(checkpoint: SavedCheckpoint) -> bool:

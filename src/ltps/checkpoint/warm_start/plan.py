@@ -14,6 +14,7 @@ from ltps.checkpoint.part_loader import get_part_metadata
 from ltps.checkpoint.parts import Buffers, decode_buffers, encode_buffers
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, open_tensors
 from ltps.exchange.assignment import WorkerState
+from ltps.logs.table_events import ModelNotice
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec
@@ -36,6 +37,8 @@ class _Summary(msgspec.Struct):
     """Whether the buffers must match the model's, as in `load_state_dict`."""
     differences: list[str] = []
     buffers: Buffers = {}
+    warning: str | None = None
+    """Why the source may be a failed job's."""
 
 
 class WarmStartPlan:
@@ -144,8 +147,8 @@ def format_keys(keys: Iterable[str]) -> str:
 
 def merge_buffers(
     states: Mapping[int, WorkerState], patch: bytes
-) -> tuple[dict[int, WorkerState], str]:
-    """Return the initial worker `states` with the saved buffers, and the start-up message."""
+) -> tuple[dict[int, WorkerState], list[ModelNotice]]:
+    """Return the initial worker `states` with the saved buffers, and the start-up messages."""
     summary = msgspec.msgpack.decode(patch, type=_Summary)
     merged_states, problems = {}, []
     for index, state in states.items():
@@ -170,4 +173,8 @@ def merge_buffers(
     if problems:
         raise InitialStateError(f"{summary.description}: {'; '.join(problems)}")
     lines = [f"  {difference}" for difference in summary.differences or ["the model is unchanged"]]
-    return merged_states, "\n".join([f"starting from {summary.description}:", *lines])
+    notices = [ModelNotice("\n".join([f"starting from {summary.description}:", *lines]))]
+    if summary.warning:
+        message = f"{summary.description}: {summary.warning}"
+        notices.append(ModelNotice(message, is_warning=True, may_harm_model=True))
+    return merged_states, notices
