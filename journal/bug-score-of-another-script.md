@@ -17,7 +17,7 @@ a best checkpoint of release 0.3 is not scored again.
 
 **Cost.** One more evaluation. Other earlier checkpoints are gone, and are not compared again.
 
-**Open.** A corrected *training* script keeps the scores of its `average_metrics`. Take a run whose best score is 1000, and whose edited script then reports 1. If the edit redefined the metric,
+**A corrected training script** keeps the scores of its `average_metrics`. Take a run whose best score is 1000, and whose edited script then reports 1. If the edit redefined the metric,
 the new checkpoint is the best. If it raised the epoch count or removed an exception, and the model has overfitted, the old one is. ltps sees the same digests and scores in both cases.
 
 | Option | Result |
@@ -28,8 +28,12 @@ the new checkpoint is the best. If it raised the epoch count or removed an excep
 | Restore the best checkpoint, let the new script validate it, then restore the newest | Would be right. Not built: it needs a generation below the saved step that abandons nothing and saves nothing, which the catalog, the workers and `ltps verify` all exclude |
 
 The first option was then written for the coordinator and run. After only a comment was added, a run whose best score was 9 at a threshold of 7 kept 6 and exited with 1. It was undone before the launcher
-was adapted, so `DIR/best` never followed it. A refusal has no way out either, since `--resume` is already the override. If the new script's last metric misses the threshold, the verdict is a warning.
+was adapted, so `DIR/best` never followed it. A refusal has no way out either, since `--resume` is already the override.
+
+The old checkpoint therefore stays, but no longer passes the gate silently. The verdict is a warning exactly in the ambiguous case: the old score is still the best, the changed script has reported that metric,
+and none of its values equals the earlier script's for the same step. A rerun after an exception in the final code repeats the last validation, and so gets no warning.
+An edit that only adds epochs, none of which is better, gets one unless its resume repeats a validation.
 
 A metric with a new name starts a new comparison (`test_renamed_metric_replaces_the_best_score_of_the_earlier_script`).
 
-**Tests.** Those about the earlier best checkpoint's score in tests/launcher/test_reruns.py; tests/known_issues/test_rerun_results.py for the open case.
+**Tests.** Those about the earlier best checkpoint's score in tests/launcher/test_reruns.py.

@@ -3,7 +3,6 @@
 import pytest
 from safetensors.numpy import load_file
 
-from ltps.exchange.assignment import ExitCode
 from tests.known_issues.support import create_case, mark_known_issue
 from tests.support.scripts import (
     BEST_SCORE,
@@ -11,22 +10,6 @@ from tests.support.scripts import (
     write_job,
 )
 from tests.training import test_max_norm as max_norm
-
-
-@mark_known_issue("a copy that runs beside the model cannot be told from a teacher")
-def test_metric_of_a_copy_that_runs_beside_the_model_passes_no_threshold(jobs):
-    script = """
-    model, average = nn.Linear(1, 1), nn.Linear(1, 1)
-    nn.init.constant_(average.bias, 9)
-    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
-        for _ in trainer.iterate_batches(range(2)):
-            trainer.minimize_loss(model(torch.zeros(1)).sum())
-        scores = {"own_score": model(torch.zeros(1)), "score": average(torch.zeros(1))}
-        trainer.average_metrics(scores)
-    """
-    settings = SINGLE_WORKER | BEST_SCORE | {"checkpoint.best_threshold": 5}
-    job = jobs.run_job(write_job(jobs, script, settings), None)
-    assert job.process.returncode == ExitCode.FAILED
 
 
 @mark_known_issue("a best checkpoint has the state from before the code that a restore repeats")

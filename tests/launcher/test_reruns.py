@@ -19,7 +19,13 @@ from ltps.simulation import create_config
 from tests.launcher.scripts import create_script
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import TIMEOUT_S, run_ltps
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, STOP_AT_MARKER, wait_while_running
+from tests.support.scripts import (
+    BEST_SCORE,
+    SINGLE_WORKER,
+    STOP_AT_MARKER,
+    wait_while_running,
+    write_job,
+)
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
 EVALUATION_SCRIPT = """
@@ -242,6 +248,38 @@ def test_renamed_metric_replaces_the_best_score_of_the_earlier_script(jobs):
         job_file = jobs.write_job(script, SINGLE_WORKER | BEST_SCORE | settings)
         (job := jobs.start_job(job_file, "--resume")).wait_for_exit()
     assert read_score(job.output_directory / "best") == Score(3, {"corrected_score": 1.0})
+
+
+@pytest.mark.parametrize(
+    ("score", "has_warning"), [("1.0", True), ("2000.0", False)], ids=["worse", "better"]
+)
+def test_best_score_of_an_earlier_training_script_is_named(jobs, score, has_warning):
+    for step_count, value in (3, "1000.0"), (6, score):
+        script = create_script(in_step=f"trainer.average_metrics({{'score': {value}}})")
+        settings = SINGLE_WORKER | BEST_SCORE | {"job.step_count": step_count}
+        (job := jobs.start_job(jobs.write_job(script, settings), "--resume")).wait_for_exit()
+    verdict = job.get_report()["verdict"]
+    assert ("an earlier version of the training script" in str(verdict)) == has_warning
+    assert verdict["level"] == ("warning" if has_warning else "good")
+
+
+@pytest.mark.parametrize(("factor", "has_warning"), [(1, False), (2, True)])
+def test_corrected_script_that_reproduces_a_score_gets_no_warning(jobs, factor, has_warning):
+    script = """
+    model = UseCounts(1)
+    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
+        for epoch in range(3):
+            for _ in trainer.iterate_batches(range(2)):
+                trainer.minimize_loss(model(0))
+            if not trainer.is_skipping:
+                trainer.average_metrics({{"score": -{} * model.counts.item()}})
+    assert {}
+    """
+    settings = SINGLE_WORKER | BEST_SCORE
+    jobs.run_job(write_job(jobs, script.format(1, False), settings), ExitCode.FAILED)
+    job = jobs.run_job(write_job(jobs, script.format(factor, True), settings))
+    verdict = job.get_report()["verdict"]
+    assert ("an earlier version of the training script" in str(verdict)) == has_warning
 
 
 def test_slow_rerun_after_the_stop_time_runs_the_final_script_code(jobs):

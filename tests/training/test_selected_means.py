@@ -359,6 +359,26 @@ def test_compiled_validation_is_judged_by_its_weights(jobs, validation, exit_cod
     jobs.run_job(write_job(jobs, script, settings), exit_code)
 
 
+@pytest.mark.parametrize(
+    ("in_step", "has_warning"),
+    [("pass", True), ("other(features); other.bias.data += 1", True), ("other(features)", False)],
+    ids=["only_validated", "moving_teacher", "frozen_teacher"],
+)
+def test_verdict_names_a_copy_that_ran_in_the_validation(jobs, in_step, has_warning):
+    script = f"""
+    model, other, features = nn.Linear(1, 1), nn.Linear(1, 1), torch.zeros(1)
+    with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+        for _ in trainer.iterate_batches(range(2)):
+            {in_step}
+            trainer.minimize_loss(model(features).sum())
+        trainer.average_metrics(dict(own_score=model(features), score=other(features)))
+    """
+    job = jobs.run_job(write_job(jobs, script, SINGLE_WORKER | BEST_SCORE))
+    verdict = job.get_report()["verdict"]
+    assert ("also ran a modified copy" in str(verdict)) == has_warning
+    assert verdict["level"] == ("warning" if has_warning else "good")
+
+
 def test_only_validations_bypass_the_compiled_code(jobs):
     script = """
     model = nn.Linear(1, 1)

@@ -16,7 +16,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import list_replicas
 from ltps.coordinator.validators import Validators
-from ltps.logs.control_events import ScoresSuperseded
+from ltps.logs.control_events import ScoresSuperseded, TrainingScriptChanged
 
 
 class _Candidate(NamedTuple):
@@ -119,6 +119,10 @@ class BestCheckpointSelector:
             return  # The launch may yet discard the run, or find its score outdated.
         if best.is_outdated and not self._announced_changes:
             self._cluster.events.emit(ScoresSuperseded())
+        if (
+            step := self._cluster.run.earlier_best_step
+        ) is not None and not self._announced_changes:
+            self._cluster.events.emit(TrainingScriptChanged(step))
         key = best.manifest.checkpoint_id
         score = Score(key.step, best.metrics)
         newest = self._catalog.saved.checkpoint_id if self._catalog.saved else key

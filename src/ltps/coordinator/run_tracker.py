@@ -58,6 +58,8 @@ class RunTracker:
         )
         """Whether the output directory has a trace of a saved checkpoint."""
         self.is_accepted = False
+        self.earlier_best_step: int | None = None
+        """Set if this launch has changed the training script that scored the best checkpoint."""
         self.repeated_step: int | None = None
         """See RunIdentity."""
         self._earlier_ending: RunEnding | None = None
@@ -130,9 +132,8 @@ class RunTracker:
                         self.repeated_step = manifest.checkpoint_id.step
             else:
                 catalog.update_run(argument_digests=[], partition_arguments={})
-            has_new_arguments = "job.arguments" in changed_keys and EVALUATION_KEY in inputs
-            if has_new_arguments or any(key.startswith(EVALUATION_KEY) for key in changed_keys):
-                self._mark_score_outdated(run.best)
+            if run.best:
+                self._check_best_score(run.best, changed_keys, EVALUATION_KEY in inputs)
             stop = run.stop_request
             if self.request.is_resume_forced or (stop and stop.step > manifest.checkpoint_id.step):
                 stop = None
@@ -283,10 +284,18 @@ class RunTracker:
         if (directories, parent_ids) != (run.coordinator_directories, run.parent_ids):
             self._catalog.update_run(coordinator_directories=directories, parent_ids=parent_ids)
 
-    def _mark_score_outdated(self, best: BestRecord | None) -> None:
-        """A launcher then evaluates the best checkpoint again, before any other."""
-        if best and (not best.manifest.metrics if best.is_evaluated is None else best.is_evaluated):
-            self._catalog.update_run(best=msgspec.structs.replace(best, is_outdated=True))
+    def _check_best_score(
+        self, best: BestRecord, changed_keys: list[str], has_evaluation_script: bool
+    ) -> None:
+        """A launcher evaluates an outdated checkpoint again. A training script cannot do so."""
+        has_new_arguments = "job.arguments" in changed_keys
+        evaluation_keys = {key for key in changed_keys if key.startswith(EVALUATION_KEY)}
+        is_evaluated = not best.manifest.metrics if best.is_evaluated is None else best.is_evaluated
+        if is_evaluated:
+            if (has_new_arguments and has_evaluation_script) or evaluation_keys:
+                self._catalog.update_run(best=msgspec.structs.replace(best, is_outdated=True))
+        elif has_new_arguments or set(changed_keys).difference(evaluation_keys, DATA_KEYS):
+            self.earlier_best_step = best.manifest.checkpoint_id.step
 
     def _record_arguments(self) -> None:
         """Hosts may have their own `job.arguments`, and may join after the start."""

@@ -227,6 +227,12 @@ class ScoresSuperseded(Event, tag="scores_superseded"):
     """`job.evaluation_script` has changed, so earlier scores do not compare with later ones."""
 
 
+class TrainingScriptChanged(Event, tag="training_script_changed"):
+    """The script or its arguments have changed since it scored the best checkpoint."""
+
+    best_step: int
+
+
 class DrainStarted(Event, tag="drain_started"):
     name: str
 

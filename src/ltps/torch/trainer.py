@@ -165,7 +165,9 @@ class Trainer:
             lambda: self._steps.step_index >= self._steps.state.next_step,
             self._averager.prepare_validation,
             self._averager.prepare_training_pass,
-            ValidatedWeights(model, self._replica, best_metric) if best_metric else None,
+            ValidatedWeights(model, self._replica, best_metric, self._client.events.emit)
+            if best_metric
+            else None,
             ValidatedBuffers(self._client, self._steps, local_state) if best_metric else None,
             lambda: self._steps.is_entered,
         )

@@ -155,11 +155,12 @@ class ValidationMonitor:
 
     def _record_call(self, module: nn.Module) -> None:
         self._client.script_clock.forward_pass_count += 1
-        is_trained = self._is_step_open() and self._model.training and torch.is_grad_enabled()
+        is_in_step = self._is_step_open() and self._model.training
+        is_trained = is_in_step and torch.is_grad_enabled() and id(module) in self._module_ids
         if self._weights and not is_trained:
             # A compiled module's submodules run no hook.
             for item in module.modules() if isinstance(module, OptimizedModule) else [module]:
-                self._weights.record_pass(item, id(item) in self._module_ids)
+                self._weights.record_pass(item, id(item) in self._module_ids, is_in_step)
         if torch.is_grad_enabled() and id(module) not in self._module_ids:
             return  # A loss function, or a data loader's transform.
         if self._is_step_open() and (self._model.training or torch.is_grad_enabled()):
