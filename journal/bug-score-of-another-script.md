@@ -30,9 +30,9 @@ the new checkpoint is the best. If it raised the epoch count or removed an excep
 The first option was then written for the coordinator and run. After only a comment was added, a run whose best score was 9 at a threshold of 7 kept 6 and exited with 1. It was undone before the launcher
 was adapted, so `DIR/best` never followed it. A refusal has no way out either, since `--resume` is already the override.
 
-The old checkpoint therefore stays, but no longer passes the gate silently. The verdict is a warning exactly in the ambiguous case: the old score is still the best, the changed script has reported that metric,
-and none of its values equals the earlier script's for the same step. A rerun after an exception in the final code repeats the last validation, and so gets no warning.
-An edit that only adds epochs, none of which is better, gets one unless its resume repeats a validation.
+The old checkpoint therefore stays, but no longer passes the gate silently. The verdict is a warning in the ambiguous case: the changed script has reported that metric, and the old score is still the best.
+A rerun after an exception in the final code reports no new value, and gets no warning. An edit that only adds epochs, none of which is better, gets one.
+The first version excused a script that reproduced an earlier value at the same step. Three test scripts in a row never logged one again after their resume, so that comparison was deleted.
 
 A metric with a new name starts a new comparison (`test_renamed_metric_replaces_the_best_score_of_the_earlier_script`).
 

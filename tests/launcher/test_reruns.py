@@ -24,7 +24,6 @@ from tests.support.scripts import (
     SINGLE_WORKER,
     STOP_AT_MARKER,
     wait_while_running,
-    write_job,
 )
 
 ALL_ROLES = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
@@ -263,23 +262,14 @@ def test_best_score_of_an_earlier_training_script_is_named(jobs, score, has_warn
     assert verdict["level"] == ("warning" if has_warning else "good")
 
 
-@pytest.mark.parametrize(("factor", "has_warning"), [(1, False), (2, True)])
-def test_corrected_script_that_reproduces_a_score_gets_no_warning(jobs, factor, has_warning):
-    script = """
-    model = UseCounts(1)
-    with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
-        for epoch in range(3):
-            for _ in trainer.iterate_batches(range(2)):
-                trainer.minimize_loss(model(0))
-            if not trainer.is_skipping:
-                trainer.average_metrics({{"score": -{} * model.counts.item()}})
-    assert {}
-    """
-    settings = SINGLE_WORKER | BEST_SCORE
-    jobs.run_job(write_job(jobs, script.format(1, False), settings), ExitCode.FAILED)
-    job = jobs.run_job(write_job(jobs, script.format(factor, True), settings))
-    verdict = job.get_report()["verdict"]
-    assert ("an earlier version of the training script" in str(verdict)) == has_warning
+def test_correction_of_the_final_code_keeps_the_best_score_without_a_warning(jobs):
+    for is_corrected, exit_code in (False, ExitCode.FAILED), (True, ExitCode.FINISHED):
+        in_step = "trainer.average_metrics({'score': -trainer.step_index})"
+        script = create_script(in_step=in_step, epilogue=f"assert {is_corrected}")
+        settings = SINGLE_WORKER | BEST_SCORE | {"job.step_count": 3}
+        job = jobs.run_job(jobs.write_job(script, settings), exit_code)
+    assert job.read_events("training_script_changed")
+    assert job.get_report()["verdict"]["level"] == "good"
 
 
 def test_slow_rerun_after_the_stop_time_runs_the_final_script_code(jobs):

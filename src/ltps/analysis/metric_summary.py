@@ -13,8 +13,6 @@ from ltps.logs.unsaved_buffers import parse_unsaved_buffers_step
 MAX_METRIC_NAME_COUNT = 256
 MAX_EVALUATION_COUNT = 1000
 MAX_NOTICE_COUNT = 100
-_SAME_SCORE_TOLERANCE = 1e-5
-"""Relative. Other hosts and thread counts round differently."""
 
 
 class MetricSummary(msgspec.Struct):
@@ -26,10 +24,8 @@ class MetricSummary(msgspec.Struct):
     evaluations: dict[int, dict[str, float | None]] = {}
     evaluation_times: dict[int, float] = {}
     """Of the latest values of each step."""
-    first_evaluations: dict[int, tuple[float, dict[str, float | None]]] = {}
-    """The time and the values of the earliest report of each step in `evaluations`."""
     scores_superseded_time: float = 0.0
-    script_change_times: dict[int, list[float]] = {}
+    script_change_times: dict[int, float] = {}
     """Of the training script, by the step of the best checkpoint at that time."""
     notices: list[ModelNotice] = []
     """The distinct ones of the current launch, and earlier ones whose harm is in the model."""
@@ -69,23 +65,15 @@ class MetricSummary(msgspec.Struct):
             if self.evaluation_times.get(step, 0.0) >= self.scores_superseded_time
         ]
 
-    def may_have_redefined_metric(self, best: Score, name: str) -> bool:
-        """Return whether a changed script has reported `name`, but reproduced no earlier value."""
-        if not (times := self.script_change_times.get(best.step)):
-            return False
-        first_items = self.first_evaluations.items()
-        earlier = {step: values for step, (time, values) in first_items if time < min(times)}
-        earlier[best.step] = best.metrics
-        pairs = [
-            (value, earlier.get(step, {}).get(name))
-            for step, values in self.evaluations.items()
-            if self.evaluation_times.get(step, 0.0) >= max(times)
-            if (value := values.get(name)) is not None
-        ]
-        return bool(pairs) and not any(
-            old is not None and math.isclose(new, old, rel_tol=_SAME_SCORE_TOLERANCE)
-            for new, old in pairs
-        )
+    def has_compared_scripts(self, best: Score, name: str) -> bool:
+        """Return whether a changed training script has reported `name` against the best score."""
+        change_time = self.script_change_times.get(best.step, math.inf)
+        values = {
+            step: metrics[name]
+            for step, metrics in self.evaluations.items()
+            if name in metrics and self.evaluation_times.get(step, 0.0) >= change_time
+        }
+        return bool(values) and values.get(best.step) != best.metrics.get(name)
 
     def add_metrics(self, event: MetricsLogged, time: float) -> None:
         if event.source == "evaluation":
@@ -94,13 +82,10 @@ class MetricSummary(msgspec.Struct):
             values.update(event.values if is_latest else event.values | values)
             if is_latest:
                 self.evaluation_times[event.step] = time
-            if time < self.first_evaluations.get(event.step, (math.inf,))[0]:
-                self.first_evaluations[event.step] = time, event.values
             if len(self.evaluations) > MAX_EVALUATION_COUNT:
                 for step in sorted(self.evaluations)[1:-1:2]:
                     del self.evaluations[step]
                     self.evaluation_times.pop(step, None)
-                    self.first_evaluations.pop(step, None)
             return
         for name, value in event.values.items():
             if len(self.training_metric_names) < MAX_METRIC_NAME_COUNT:

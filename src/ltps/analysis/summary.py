@@ -253,7 +253,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             case control_events.ScoresSuperseded():
                 self.scores_superseded_time = max(self.scores_superseded_time, header.time)
             case control_events.TrainingScriptChanged():
-                self.script_change_times.setdefault(event.best_step, []).append(header.time)
+                self.script_change_times.setdefault(event.best_step, header.time)
             case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
             case exchange_events.StepDelayed() if event.hop != "relay":

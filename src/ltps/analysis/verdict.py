@@ -219,11 +219,11 @@ def _list_selection_problems(
             "checkpoint: a lost worker's values were missing, training had passed it, or the job "
             "ended before it was saved"
         ]
-    if best and summary.may_have_redefined_metric(best, name):
+    if best and summary.has_compared_scripts(best, name):
         return [
             f"an earlier version of the training script or its arguments computed the best {name}, "
-            f"at step {best.step}, and the current one has reproduced none of its values: if it "
-            "computes that metric differently, give it a new name"
+            f"at step {best.step}, and the current one has only worse values: if it computes that "
+            "metric differently, give it a new name"
         ]
     last = next((score for score in reversed(scores) if name in score.metrics), None)
     if best is None or describe_missed_threshold(best, config):
