@@ -264,7 +264,7 @@ def test_best_score_of_an_earlier_training_script_is_named(jobs, score, has_warn
 
 def test_correction_of_the_final_code_keeps_the_best_score_without_a_warning(jobs):
     for is_corrected, exit_code in (False, ExitCode.FAILED), (True, ExitCode.FINISHED):
-        in_step = "trainer.average_metrics({'score': -trainer.step_index})"
+        in_step = "trainer.average_metrics({'score': -abs(trainer.step_index - 1)})"
         script = create_script(in_step=in_step, epilogue=f"assert {is_corrected}")
         settings = SINGLE_WORKER | BEST_SCORE | {"job.step_count": 3}
         job = jobs.run_job(jobs.write_job(script, settings), exit_code)

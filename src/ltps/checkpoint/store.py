@@ -13,8 +13,9 @@ import hashlib
 import itertools
 import re
 import uuid
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -40,6 +41,7 @@ GRANT_FILE = "store.json"
 _MANIFEST_FILE = "manifest.json"
 _PART_SUFFIX = ".safetensors"
 _TEMPORARY_SUFFIX = ".tmp"
+_Item = TypeVar("_Item")
 
 
 class StaleGenerationError(CheckpointError):
@@ -278,9 +280,8 @@ class CheckpointStore(StoreReader):
     def prune_checkpoints(self, keep: Collection[CheckpointId], older_than: CheckpointId) -> None:
         """Remove the checkpoints before `older_than`, except `keep` and the newest manifest's."""
         retained = {*keep, *list(self.read_manifests())[-1:]}
-        for checkpoint_id in self.list_checkpoints():
-            if checkpoint_id < older_than and checkpoint_id not in retained:
-                self._remove_checkpoint(checkpoint_id)
+        keys = [key for key in self.list_checkpoints() if key < older_than and key not in retained]
+        _remove_all(self._remove_checkpoint, keys)
 
     def erase_run(self) -> None:
         """Remove all checkpoints and the grant. The store keeps its id."""
@@ -294,9 +295,10 @@ class CheckpointStore(StoreReader):
         with contextlib.suppress(FileNotFoundError):
             self._file_system.remove_file(directory / _MANIFEST_FILE)
             self._file_system.sync_directory(directory)
-        for name in self._list_directory(directory):
-            self._file_system.remove_file(directory / name)
-        self._file_system.remove_directory(directory)
+        paths = [directory / name for name in self._list_directory(directory)]
+        with contextlib.suppress(IsADirectoryError):  # Another program has created it.
+            _remove_all(self._file_system.remove_file, paths)
+            self._file_system.remove_directory(directory)
 
     def _recover_interrupted_writes(self) -> None:
         """Remove a killed writer's temporary files, and make its renames durable."""
@@ -348,3 +350,15 @@ class CheckpointStore(StoreReader):
         writer = self._open_writer(path)
         writer.extend(pieces)
         return writer.commit()
+
+
+def _remove_all(remove: Callable[[_Item], None], items: Iterable[_Item]) -> None:
+    """Try every item, and then raise the first OSError, preferably no IsADirectoryError."""
+    errors = []
+    for item in items:
+        try:
+            remove(item)
+        except OSError as error:
+            errors.append(error)
+    if errors:
+        raise min(errors, key=lambda error: isinstance(error, IsADirectoryError))

@@ -15,6 +15,7 @@ from ltps.coordinator.run_tracker import RunTracker, is_own_record
 from ltps.coordinator.sequential_steps import SequentialSteps
 from ltps.coordinator.store_roles import StoreRoles
 from ltps.link.interfaces import NodeContext
+from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import ModelSpec
 
 
@@ -44,6 +45,7 @@ class Cluster:
         self._store_roles = StoreRoles(self.catalog, context.events)
         self.run = RunTracker(request, self.membership, self.catalog, has_own_metadata)
         self.connectivity = Connectivity(self.membership, clock)
+        self._has_blocked_path_warning = False
         self.rollbacks = RollbackHistory(context.config, clock)
         self.sequential_steps = SequentialSteps(self.membership)
         self.partial_batches = PartialBatchDetector()
@@ -67,6 +69,10 @@ class Cluster:
         connected_servers = list(filter(self.membership.detector.is_connected, self.servers))
         self.membership.set_majority_contact(self.catalog.has_majority(connected_servers))
         self.connectivity.update_paths(self.servers, self.catalog.generation)
+        is_due = self.connectivity.is_settled and not self._has_blocked_path_warning
+        if is_due and (warning := self.connectivity.describe_blocked_path()):
+            self._has_blocked_path_warning = True
+            self.events.emit(ModelNotice(warning, is_warning=True))
 
     def _is_new_run(self) -> bool:
         """Return False while a checkpoint is to be resumed, or a missing server may have one."""

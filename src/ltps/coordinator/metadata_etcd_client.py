@@ -103,6 +103,8 @@ class EtcdClient:
         for text, hint in _ACCESS_HINTS.items():
             if text in cause:
                 return MetadataAccessError(f"{message} ({hint})")
+        if "timed out" in cause:
+            message += " (if etcd is only slow, raise cluster.failure_timeout_s)"
         if "database space exceeded" in cause:
             message += " (etcd is full: run etcdctl compaction, defrag and alarm disarm)"
         if "in violation of protocol" in cause or "wrong version number" in cause:

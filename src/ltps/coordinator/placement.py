@@ -99,10 +99,22 @@ class Connectivity:
         )
 
     def describe_failed_paths(self) -> str:
-        return format_names(
+        paths = format_names(
             f"{source.peer.name} cannot reach {server.peer.name}"
             for source, server in self._failed_paths
         )
+        return "; ".join(filter(None, [paths, self.describe_blocked_path()]))
+
+    def describe_blocked_path(self) -> str | None:
+        """Name a failed path of a process that has not yet reached every server."""
+        for source, server in self._failed_paths:
+            if source.heartbeat and not source.heartbeat.has_reached_all_servers:
+                host, port = server.peer.address
+                return (
+                    f"{source.peer.address[0]} gets no answer from UDP {host}:{port}: check for "
+                    "NAT, and that the firewalls admit the --port-range of every host"
+                )
+        return None
 
 
 def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Member], list[Member]]:

@@ -1,6 +1,7 @@
 """Parses, resolves and selects the UDP addresses of a host's processes."""
 
 import contextlib
+import errno
 import ipaddress
 import mmap
 import random
@@ -47,6 +48,16 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def resolve_name(name: str) -> str:
+    """Return the IPv4 address of `name`. Raises OSError."""
+    try:
+        return socket.gethostbyname(name)
+    except socket.gaierror:
+        host = socket.getaddrinfo(name, None, socket.AF_INET6)[0][4][0]
+    message = f"this name has only an IPv6 address ({host}), and ltps requires IPv4"
+    raise OSError(errno.EAFNOSUPPORT, message)
+
+
 def resolve_address(
     address: Address, advertised_host: str | None = None, timeout_s: float = 0
 ) -> Address:
@@ -55,7 +66,7 @@ def resolve_address(
     `timeout_s` is how long to wait for another host to show which of several addresses that is.
     """
     name, port = address
-    host = socket.gethostbyname(name)
+    host = resolve_name(name)
     if not _is_loopback(host) or _is_loopback(name):
         return host, port
     # Many distributions map the machine's own name to 127.0.1.1.

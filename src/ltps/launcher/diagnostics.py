@@ -21,7 +21,7 @@ from ltps.analysis.summary_file import load_summary
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.schema import JobConfig
 from ltps.exchange.push.step_timer import MIN_AUTOMATIC_TIMEOUT_S
-from ltps.launcher.addresses import find_source_host
+from ltps.launcher.addresses import find_source_host, resolve_name
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
 from ltps.launcher.traffic_estimate import TrafficEstimate
@@ -201,7 +201,7 @@ def _judge_deadline(config: JobConfig, source: str, times: Quantiles, longest_ms
 
 
 def _measure_path(config: JobConfig, secret: bytes, address: Address) -> PathMeasurement | None:
-    address = socket.gethostbyname(address[0]), address[1]
+    address = resolve_name(address[0]), address[1]
     loop = EventLoop(config, secret, (find_source_host(address), 0), NULL_SINK)
     prober = PathProber(loop.network, address, loop.stop)
     loop.run(prober)

@@ -296,6 +296,8 @@ def _open_metadata(connection: Connection, spec: ProcessSpec) -> MetadataStore:
     store = EtcdMetadataStore(
         config.etcd_endpoints,
         f"{config.etcd_prefix}/{job_id}",
+        # Two consecutive requests must fit into the lease, which lasts one failure timeout.
+        timeout_s=max(1.0, connection.config.cluster.failure_timeout_s / 2),
         files=files,
         report_warning=functools.cache(lambda text: print_error(f"warning: {text}")),
     )

@@ -94,6 +94,7 @@ class StoreService:
             open_slice
         )
         self._created_byte_count = 0
+        self._has_pruning_warning = False
         self.last_reports: list[messages.StoreReport] | None = None
         """Complete reports, at least as new as any that a leader has received."""
         if self._primary.lacks_directory_sync():
@@ -257,11 +258,17 @@ class StoreService:
     ) -> messages.StoreReport:
         try:
             if not self._defer_update(store, update):
-                apply_store_update(store, update)
+                self._report_pruning_error(apply_store_update(store, update))
         except STORAGE_ERRORS as error:
             self._events.emit(StoreFailed(store.store_id, str(error)))
             return msgspec.structs.replace(self._read_report(store), error=str(error))
         return self._read_report(store, is_updated=True)
+
+    def _report_pruning_error(self, error: OSError | None) -> None:
+        if error and not self._has_pruning_warning:
+            self._has_pruning_warning = True
+            message = f"an old checkpoint cannot be removed, and keeps its disk space: {error}"
+            self._events.emit(ModelNotice(message, is_warning=True))
 
     def _defer_update(self, store: CheckpointStore, update: messages.UpdateStores) -> bool:
         if deferred := self._deferred_updates.get(store.store_id):
@@ -335,7 +342,8 @@ def _check_order(
         raise StaleGenerationError(f"a newer record of generation {generation} is already stored")
 
 
-def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) -> None:
+def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) -> OSError | None:
+    """Return the error of pruning, which fails no update."""
     generation, discarded_ids = update.record.generation, update.record.run.discarded_history_ids
     if discarded_ids and read_store_report(store).get_history_ids().intersection(discarded_ids):
         store.erase_run()
@@ -346,9 +354,12 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
             )
     _check_order(update, store.granted_generation, decode_grant_data(store.grant_data))
     # Pruning comes first, so that a full disk regains the space for the writes below.
+    pruning_error = None
     if retention := update.retention:
-        with contextlib.suppress(OSError):
+        try:
             store.prune_checkpoints(retention.keep + retention.pinned, retention.older_than)
+        except OSError as error:
+            pruning_error = error
     # The manifest precedes the grant: an empty store must catch up before it becomes a voter.
     if manifest := update.manifest:
         key = manifest.checkpoint_id
@@ -357,6 +368,7 @@ def apply_store_update(store: CheckpointStore, update: messages.UpdateStores) ->
     data = msgspec.json.encode(update.record)
     if data != store.grant_data:
         store.grant_generation(generation, data)
+    return pruning_error
 
 
 def read_store_report(store: CheckpointStore) -> messages.StoreReport:
