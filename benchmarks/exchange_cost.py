@@ -213,7 +213,7 @@ class SyntheticWorker:
             start_time = 2 * math.ceil(now / 2) if step < WARM_UP_STEP_COUNT else now
             self._push_time = start_time + COMPUTE_S
             self._row_time = self._push_time - WEIGHT_GRADIENT_S if self._is_split else math.inf
-        exchange.send_pending()
+        exchange.send_pending(0.0)
         return min(self._push_time, self._row_time)
 
     def _create_gradient(self, dense_count: int, has_rows: bool) -> Gradient:

@@ -71,7 +71,7 @@ class SyntheticWorker:
 
     def poll(self, now: float) -> float:
         timer = self._resume_time if now < self._resume_time else self._advance_step(now)
-        self._exchange.send_pending()
+        self._exchange.send_pending(0.0)
         return timer
 
     def _advance_step(self, now: float) -> float:

@@ -10,7 +10,16 @@ LAYERS = [
     ("coordinator", "server", "worker", "evaluation"),
     *(
         (name,)
-        for name in ("control", "checkpoint", "exchange", "link", "tensors", "logs", "config")
+        for name in (
+            "control",
+            "checkpoint",
+            "buckets",
+            "exchange",
+            "link",
+            "tensors",
+            "logs",
+            "config",
+        )
     ),
 ]
 

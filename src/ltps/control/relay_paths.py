@@ -4,11 +4,12 @@ A relay has its own socket but no session, so the coordinator sees none of its p
 leave instead, and their successors get a relay with another port.
 """
 
+from ltps.buckets.relay import BucketRelay
 from ltps.config.schema import ClusterSection
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
 from ltps.control.reachability import ReachabilityMonitor
-from ltps.exchange.aggregator import Aggregator
+from ltps.exchange.assignment import Outcome
 from ltps.exchange.relay import RelayNode
 from ltps.link.interfaces import Address, Message, Network, NodeContext, Peer, PeerId
 
@@ -19,42 +20,51 @@ class RelayPathsFailed(Message, frozen=True):
     servers: list[Peer]
 
 
-class ProbingRelayNode(RelayNode):
+class ProbingRelayNode:
     """It probes its next hops only while no version arrives, as any failed path causes."""
 
     def __init__(self, node_context: NodeContext, address: Address) -> None:
-        super().__init__(node_context, address)
+        self._relay = (BucketRelay if node_context.flows else RelayNode)(node_context, address)
+        self.add_worker, self.remove_worker = self._relay.add_worker, self._relay.remove_worker
+        self.handle_chunks = self._relay.handle_chunks
+        if isinstance(self._relay, BucketRelay):
+            self.handle_payload = self._relay.handle_payload
+        self._network = node_context.network
         self._clock = ActiveClock(node_context.config.cluster)
         self._monitor = ReachabilityMonitor(node_context.network, self._clock)
         self._next_tick = self._version_time = 0.0
         self._version = -1
 
+    @property
+    def outcome(self) -> Outcome | None:
+        return self._relay.outcome
+
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if isinstance(message, ReachabilityProbe):
             self._monitor.handle_probe(source, message)
         else:
-            super().handle_message(source, message, now)
+            self._relay.handle_message(source, message, now)
 
     def poll(self, now: float) -> float:
-        timer = super().poll(now)
-        if self._aggregator is None:
+        timer = self._relay.poll(now)
+        if (version := self._relay.get_dense_version()) is None:
             return timer
         if now >= self._next_tick:
             self._clock.advance(now)
             self._next_tick = now + self._clock.tick_interval_s
-            self._probe_paths(self._aggregator)
+            self._probe_paths(version)
         return min(timer, self._next_tick)
 
-    def _probe_paths(self, aggregator: Aggregator) -> None:
-        clock, servers = self._clock, aggregator.upstream.list_servers()
-        if aggregator.dense_version != self._version:
-            self._version, self._version_time = aggregator.dense_version, clock.now
+    def _probe_paths(self, version: int) -> None:
+        clock, servers = self._clock, self._relay.list_servers()
+        if version != self._version:
+            self._version, self._version_time = version, clock.now
         self._monitor.set_servers(servers if clock.has_elapsed(self._version_time, 0.5) else {}, {})
         self._monitor.send_probes()
         if indexes := self._monitor.get_unreachable_servers():
             report = RelayPathsFailed([peer for peer in servers.values() if peer.index in indexes])
-            for peer_id in self._workers:
-                self._node_context.network.send_message(peer_id, report)
+            for peer_id in self._relay.workers:
+                self._network.send_message(peer_id, report)
 
 
 class RelayPathChecker:

@@ -51,6 +51,17 @@ class RelayNode:
         """Once it is set, no step closes, so that no checkpoint of this generation holds it."""
         self._notified_servers: set[PeerId] = set()
 
+    @property
+    def workers(self) -> dict[PeerId, Peer]:
+        return self._workers
+
+    def get_dense_version(self) -> int | None:
+        """Return None outside of a generation."""
+        return self._aggregator.dense_version if self._aggregator else None
+
+    def list_servers(self) -> dict[PeerId, Peer]:
+        return self._aggregator.upstream.list_servers() if self._aggregator else {}
+
     def add_worker(self, peer_id: PeerId) -> None:
         """A worker connects before it registers, and so before any assignment names it."""
         self._connected_workers.add(peer_id)

@@ -36,7 +36,6 @@ class WorkerExchange:
         context.events.emit(WorkerConnected(context.identity.peer_id.hex()))
         shards = [ALL_SHARDS] if context.relay else list(range(context.layout.shard_count))
         self._upstream = Upstream(context, shards, context.first_step if is_initial else None)
-        self.dense_copy = self._upstream.dense
         self._rows = StepRows(context, self._upstream.rows)
         self._stop_step: float = context.config.job.step_count or math.inf
         self._dense_version = context.first_step
@@ -68,6 +67,10 @@ class WorkerExchange:
     def next_step(self) -> int | None:
         """Like `step`, but None until a rejoining worker's next hops have decided it."""
         return self._upstream.next_step
+
+    @property
+    def averaged_norm(self) -> tuple[int, float] | None:
+        return self._upstream.dense.averaged_norm
 
     @property
     def is_established(self) -> bool:
@@ -113,13 +116,14 @@ class WorkerExchange:
                 if is_new and self._dense_version < self.step:
                     self._last_shard = key.shard
 
-    def send_pending(self) -> None:
-        """Call this at the end of every poll."""
+    def send_pending(self, now: float) -> float:
+        """Call this at the end of every poll. Return the time of the next one."""
         # Until then, summing it would delay the servers' critical work.
         if self._unsent_private and self.get_oldest_version() > self._unsent_private[0]:
             self._send_private_message()
         self._rows.send_requests(self.step)
         self.context.outbox.send_pending()
+        return math.inf
 
     def _is_late(self) -> bool:
         return max(self._upstream.dense.versions.values()) > self.step
@@ -137,7 +141,7 @@ class WorkerExchange:
         step = self.step
         return self.get_oldest_version() >= step and self._upstream.has_unsent_chunks(step)
 
-    def can_start_step(self) -> bool:
+    def can_start_step(self, allows_pending_dense: bool = False) -> bool:
         return (
             self._upstream.next_step is not None
             and self.get_oldest_version() >= self.step

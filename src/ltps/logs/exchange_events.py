@@ -106,6 +106,8 @@ class StepClosed(Event, tag="step_closed"):
     """How long after the close the private stage ended, if the step had one."""
     dense_stage_ms: float | None = None
     """How long before the close the rows had closed, if the dense gradients followed them."""
+    served_shard_count: int = 1
+    """The shards for which an aggregator's sum has rows."""
 
 
 class StepDelayed(Event, tag="step_delayed"):

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 
+from ltps.buckets.server import ServerBuckets
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
 from ltps.checkpoint.parts import (
@@ -100,7 +101,7 @@ class WorkerStateTable:
 class PartCreator:
     def __init__(
         self,
-        data_plane: ServerExchange,
+        data_plane: ServerExchange | ServerBuckets,
         stores: StoreService,
         worker_states: WorkerStateTable,
         send_to_leader: Callable[[Message], None],

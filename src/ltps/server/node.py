@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from ltps.buckets.server import ServerBuckets
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.exit_messages import WorkerExited
@@ -21,6 +22,7 @@ from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome
 from ltps.exchange.server_exchange import ServerExchange
 from ltps.exchange.wire.messages import Delivery
+from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
@@ -41,6 +43,7 @@ _REPORT_TIMEOUT_COUNT = 0.1
 """A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
 
+DataPlane = ServerExchange | ServerBuckets
 _StatusSender = Callable[[list[messages.StoreReport]], None]
 
 
@@ -55,7 +58,7 @@ class ServerNode(SessionNode):
     ) -> None:
         """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
         super().__init__(context, "server")
-        self.data_plane: ServerExchange | None = None
+        self.data_plane: DataPlane | None = None
         self._stores = StoreService(
             context, [store, *extra_stores], self._send_to_leader, collected, has_witnesses
         )
@@ -87,8 +90,14 @@ class ServerNode(SessionNode):
             self._early_messages.append((source, message))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if self.data_plane:
+        if isinstance(self.data_plane, ServerExchange):
             self.data_plane.handle_chunks(source, chunks, now)
+
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        if isinstance(self.data_plane, ServerBuckets):
+            self.data_plane.handle_payload(source, tag, payload, counts, now)
 
     def poll(self, now: float) -> float:
         session_timer, data_timer = super().poll(now), math.inf
@@ -272,8 +281,11 @@ class ServerNode(SessionNode):
         if self._restore and self._restore.request.generation == assignment.generation:
             self._fence_peers(change.workers.removed)
             self._start_data_plane(assignment, self._restore)
-        elif self._handovers and assignment.generation == self._generation:
-            self._handovers.apply_assignment(assignment, self._reply.term)
+        elif self.data_plane and assignment.generation == self._generation:
+            if self._handovers:
+                self._handovers.apply_assignment(assignment, self._reply.term)
+            else:
+                self.data_plane.update_assignment(assignment)
             self._fenced.extend(
                 peer_id for peer_id in previous_workers if peer_id not in self._assignments.workers
             )
@@ -289,14 +301,14 @@ class ServerNode(SessionNode):
             plane.update_assignment(self._assignments.apply_unread_count(change, plane.assignment))
             self._acknowledge_change(plane, change.number)
 
-    def _report_deliveries(self, plane: ServerExchange) -> None:
+    def _report_deliveries(self, plane: DataPlane) -> None:
         if deliveries := plane.take_deliveries():
             for worker_id, delivery in deliveries.items():
                 self._deliveries[worker_id] = delivery.merge_hops(self._deliveries.get(worker_id))
             report = messages.DeliveriesReported(self._generation, dict(self._deliveries))
             self._send_persistent(report)
 
-    def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:
+    def _acknowledge_change(self, plane: DataPlane, number: int) -> None:
         self._report_deliveries(plane)
         generation = plane.assignment.generation
         version = max(map(plane.get_published_version, plane.states), default=0)
@@ -311,7 +323,7 @@ class ServerNode(SessionNode):
         self._restore = None
         self._generation, self._deliveries = assignment.generation, {}
         self._states = states = dict(sorted(restore.states.items()))
-        self.data_plane = ServerExchange(
+        self.data_plane = (ServerBuckets if self._context.flows else ServerExchange)(
             self._context, self.identity, assignment, restore.layout, states
         )
         worker_count = self._context.config.cluster.worker_count
@@ -325,6 +337,8 @@ class ServerNode(SessionNode):
             self._send_to_leader,
             self._send_persistent,
         )
+        if isinstance(self.data_plane, ServerBuckets):  # Its shards do not move.
+            return
         self._handovers = HandoverService(
             ShardHost(
                 self._context,

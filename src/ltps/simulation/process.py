@@ -14,10 +14,10 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 import msgspec
 
 from ltps.config.schema import JobConfig
+from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import Outcome
-from ltps.exchange.relay import RelayNode
 from ltps.flow.interfaces import ChunkCounts, Flows, Payload, PayloadHandler
 from ltps.link.burst import BASE_MTU
 from ltps.link.endpoint import Endpoint
@@ -65,7 +65,7 @@ class Environment:
 class SimulatedProcess:
     """Implements `Executor` and `EventSink`. The owner sets `node` before the clock advances."""
 
-    node: Coordinator | ServerNode | WorkerNode | RelayNode | CoordinatorClient
+    node: Coordinator | ServerNode | WorkerNode | ProbingRelayNode | CoordinatorClient
 
     def __init__(
         self,

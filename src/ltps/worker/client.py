@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import os
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -11,11 +12,11 @@ from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
+from ltps.buckets.worker_gradient import CheckedGradient
 from ltps.config.schema import DataScope
 from ltps.control.script_messages import FinishRequested, LoopProgress
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push.gradient_encoder import EncodedGradient
 from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.worker_gradient import Gradient
@@ -26,7 +27,7 @@ from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.control import WorkerControl
-from ltps.worker.node import StepStart, WorkerNode
+from ltps.worker.node import AnyLookup, StepStart, WorkerNode
 from ltps.worker.script_clock import ScriptClock
 
 OUTCOME_POLL_INTERVAL_S = 0.05
@@ -54,8 +55,6 @@ class WorkerClient:
     """Whether `restart_script` has been called."""
     has_finished = False
     """Whether `finish` has returned True."""
-    has_pending_dense = False
-    """Whether some rows of `StepStart.dense` are not yet current; see `wait_for_dense_rows`."""
     averaged_norm: tuple[int, float] | None = None
     """The newest clipped step whose result `begin_step` has received, and its gradient's norm."""
     script_clock = ScriptClock()
@@ -72,8 +71,8 @@ class WorkerClient:
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._start: StepStart | None = None
-        self._early_rows: EncodedGradient | None = None
-        self._requested_rows: dict[str, Lookup | None] = {}
+        self._early_rows: EncodedGradient | CheckedGradient | None = None
+        self._requested_rows: dict[str, AnyLookup | None] = {}
         self.on_finished: Callable[[], None] = lambda: None
         self.config = node.context.config
         self.events = node.context.events
@@ -165,15 +164,24 @@ class WorkerClient:
     def begin_step(self, allows_pending_dense: bool = False) -> StepStart | None:
         """Wait until parameters are current. Return None if no step is left."""
         self._requested_rows = {}
-        self._start = self._run_operation(lambda set_result, _: self._node.begin_step(set_result))
+        self._start = self._run_operation(
+            lambda set_result, _: self._node.begin_step(set_result, allows_pending_dense)
+        )
         self.averaged_norm = self._node.get_averaged_norm()
         return self._start
+
+    @property
+    def has_pending_dense(self) -> bool:
+        """Whether some rows of `StepStart.dense` are not yet current."""
+        return self._control is not None and not self._node.has_dense_rows(range(sys.maxsize))
 
     def wait_for_dense_rows(self, rows: range) -> None:
         """Wait until `rows` of `StepStart.dense` are current, or the step is interrupted.
 
         After `begin_step(allows_pending_dense=True)`, all rows precede the step's first push.
         """
+        if self._control and not self._node.has_dense_rows(rows):
+            self._run_operation(lambda set_result, _: self._node.await_dense_rows(rows, set_result))
 
     def is_step_interrupted(self) -> bool:
         return self._node.is_step_interrupted()
@@ -245,8 +253,8 @@ class WorkerClient:
             self._send_slice(encoded.critical)
         return encoded.is_finite
 
-    def _send_slice(self, batches: list[ChunkBatch]) -> None:
-        self._loop.call_soon(lambda _: self._node.send_slice(batches))
+    def _send_slice(self, part: list[ChunkBatch] | Gradient) -> None:
+        self._loop.call_soon(lambda _: self._node.send_slice(part))
 
     @script_clock.exclude_time()
     def push_gradient(

@@ -10,6 +10,10 @@ from typing import Any
 
 import numpy as np
 
+from ltps.buckets.context import Context
+from ltps.buckets.worker import WorkerBuckets
+from ltps.buckets.worker_gradient import CheckedGradient
+from ltps.buckets.worker_reads import RowLookup
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
@@ -21,6 +25,7 @@ from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
 from ltps.exchange.push.late_estimate import NO_ROWS
 from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
     ChunkBatch,
     DataPlaneMessage,
@@ -35,6 +40,9 @@ from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
 from ltps.worker.renormalization import RowRenormalizer
+
+DataPlane = WorkerExchange | WorkerBuckets
+AnyLookup = Lookup | RowLookup
 
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
@@ -51,7 +59,7 @@ class StepStart:
     restored_states: dict[int, WorkerState]
     needs_state: bool
     """Whether a checkpoint needs `submit_state` for this step."""
-    prefetched_rows: dict[str, Lookup]
+    prefetched_rows: Mapping[str, AnyLookup]
     """By table: copies that another thread may gather from."""
     first_step: int = 0
     """The generation's first step."""
@@ -78,7 +86,7 @@ class WorkerNode:
         self._relay_paths = RelayPathChecker(context.network, context.config.cluster)
         self._renormalizer = RowRenormalizer()
         self._assignment: Assignment | None = None
-        self._data_plane: WorkerExchange | None = None
+        self._data_plane: DataPlane | None = None
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
         self._captured_checkpoint: tuple[int, int] | None = None
@@ -123,7 +131,7 @@ class WorkerNode:
     def restrict_data_scope(self, data_scope: DataScope) -> None:
         self.control.restrict_data_scope(self._layout.model, data_scope)
 
-    def _get_caller_data_plane(self) -> WorkerExchange | None:
+    def _get_caller_data_plane(self) -> DataPlane | None:
         plane = self._data_plane
         return plane if plane and plane.context.generation == self._caller_generation else None
 
@@ -134,9 +142,9 @@ class WorkerNode:
     def get_averaged_norm(self) -> tuple[int, float] | None:
         """Safe on the caller's thread."""
         plane = self._get_caller_data_plane()
-        return plane.dense_copy.averaged_norm if plane else None
+        return plane.averaged_norm if plane else None
 
-    def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
+    def _may_proceed(self, plane: DataPlane, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
         self._log_reader_wait(plane.context.generation, now)
@@ -158,15 +166,20 @@ class WorkerNode:
             inherited_ms = round(max(0.0, self._inherited_wait_end_time - start_time) * 1000, 3)
             self.context.events.emit(ReadersAwaited(generation, duration_ms, inherited_ms))
 
-    def begin_step(self, on_ready: Callable[[StepStart | None], None]) -> None:
-        """Call `on_ready` once parameters are current, or with None if no step is left."""
+    def begin_step(
+        self, on_ready: Callable[[StepStart | None], None], allows_pending_dense: bool = False
+    ) -> None:
+        """Call `on_ready` once parameters are current, or with None if no step is left.
+
+        With `allows_pending_dense`, the later dense rows may be pending; see `has_dense_rows`.
+        """
 
         def try_begin(now: float) -> float | None:
             if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
             if self._must_await_confirmation():
                 return math.inf
-            if plane.has_steps_left and not plane.can_start_step():
+            if plane.has_steps_left and not plane.can_start_step(allows_pending_dense):
                 return math.inf
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
@@ -179,6 +192,14 @@ class WorkerNode:
             return None
 
         self._operation = try_begin
+
+    def has_dense_rows(self, rows: range) -> bool:
+        """Return whether `rows` are current, or the step is interrupted. Safe on any thread."""
+        plane = self._get_caller_data_plane()
+        return not isinstance(plane, WorkerBuckets) or plane.dense_reads.has_rows(rows)
+
+    def await_dense_rows(self, rows: range, on_ready: Callable[[None], None]) -> None:
+        self._operation = lambda now: on_ready(None) if self.has_dense_rows(rows) else math.inf
 
     def _must_await_confirmation(self) -> bool:
         if must_wait := self.control.is_awaiting_confirmation:
@@ -201,7 +222,7 @@ class WorkerNode:
 
         self._operation = try_confirm
 
-    def _log_final_absence(self, plane: WorkerExchange) -> None:
+    def _log_final_absence(self, plane: DataPlane) -> None:
         """A worker that rejoins with no step left gets no StepStart from which to log this."""
         context, first_step = plane.context, plane.first_absent_step
         if (step_count := plane.step - first_step) > 0:
@@ -209,7 +230,7 @@ class WorkerNode:
                 BatchesSkipped(first_step, step_count, context.generation, context.identity.index)
             )
 
-    def _start_step(self, plane: WorkerExchange) -> StepStart:
+    def _start_step(self, plane: DataPlane) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         prefetched_rows = plane.start_step(self.dense)
         self.control.step = self._caller_step = plane.step
@@ -238,7 +259,7 @@ class WorkerNode:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
         return self.control.get_partition(step)
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> Lookup | None:
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> AnyLookup | None:
         plane = self._get_caller_data_plane()
         return plane.request_rows(step, table, ids) if plane else None
 
@@ -299,29 +320,30 @@ class WorkerNode:
 
     def encode_gradient(
         self, gradient: Gradient, send_slice: SliceCallback | None = None
-    ) -> EncodedGradient:
+    ) -> EncodedGradient | CheckedGradient:
         """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
-        if plane := self._get_caller_data_plane():
+        if isinstance(plane := self._get_caller_data_plane(), WorkerBuckets):
+            return CheckedGradient(gradient)
+        if plane:
             return plane.encode_gradient(gradient, self._caller_step, send_slice)
         return EncodedGradient([], list, [], [])
 
-    def send_slice(self, batches: list[ChunkBatch]) -> None:
+    def send_slice(self, part: Any) -> None:
+        """`part` is the `critical` one of a result of `encode_gradient`."""
         if plane := self._get_caller_data_plane():
-            plane.send_slice(batches)
+            plane.send_slice(part)
 
-    def push_rows(
-        self, rows: EncodedGradient, hyperparameters: Hyperparameters, is_flush: bool
-    ) -> None:
+    def push_rows(self, rows: Any, hyperparameters: Hyperparameters, is_flush: bool) -> None:
         if plane := self._get_caller_data_plane():
             plane.idle_step_count = self.control.idle_step_count
             plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
 
-    def _is_flushed(self, plane: WorkerExchange) -> bool:
+    def _is_flushed(self, plane: DataPlane) -> bool:
         return self.control.is_flushed(plane.step + 1)
 
     def push_gradient(
         self,
-        gradient: EncodedGradient,
+        gradient: Any,
         hyperparameters: Hyperparameters,
         is_last: bool,
         is_flush: bool,
@@ -448,14 +470,21 @@ class WorkerNode:
                 self.control.leave_job(reason)
             self.control.handle_message(source, message, now)
             self._follow_assignment()
-            if self._data_plane and self.control.checkpoint_step is not None:
-                self._data_plane.context.carry_log.add_checkpoint(self.control.checkpoint_step)
+            plane = self._data_plane
+            if isinstance(plane, WorkerExchange) and self.control.checkpoint_step is not None:
+                plane.context.carry_log.add_checkpoint(self.control.checkpoint_step)
         elif self._data_plane:
             self._data_plane.handle_message(source, message)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if self._data_plane:
+        if isinstance(self._data_plane, WorkerExchange):
             self._data_plane.handle_chunks(source, chunks)
+
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        if isinstance(self._data_plane, WorkerBuckets):
+            self._data_plane.handle_payload(source, tag, payload)
 
     def _follow_assignment(self) -> None:
         assignment, identity = self.control.assignment, self.control.identity
@@ -467,8 +496,12 @@ class WorkerNode:
             return
         if self._data_plane:
             self._data_plane.close("rollback")
-        context = DataContext(self.context, identity, assignment, self._layout)
-        self._data_plane = WorkerExchange(context, identity.peer_id in assignment.initial_workers)
+        arguments = self.context, identity, assignment, self._layout
+        is_initial = identity.peer_id in assignment.initial_workers
+        if self.context.flows:
+            self._data_plane = WorkerBuckets(Context(*arguments), is_initial)
+        else:
+            self._data_plane = WorkerExchange(DataContext(*arguments), is_initial)
         self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:
@@ -477,7 +510,7 @@ class WorkerNode:
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
             self._data_plane.limit_empty_steps(self.control.get_wait_step())
-            self._data_plane.send_pending()
+            timer = min(timer, self._data_plane.send_pending(now))
             self.control.report_first_step(
                 self._data_plane.next_step, self._data_plane.get_oldest_version()
             )

@@ -68,7 +68,8 @@ class LatenessAudit:
         if roles or event.estimate_ratio:
             absences, ratio = self._absences[event.generation, event.step], event.estimate_ratio
             absences.estimated_count += event.worker_count * ratio / (1 + ratio)
-            absences.worker_count += math.inf if "server" in roles else roles.count("worker")
+            worker_count = roles.count("worker") * event.served_shard_count
+            absences.worker_count += math.inf if "server" in roles else worker_count
             absences.relay_count += roles.count("relay")
 
     def check_estimates(self) -> Iterator[str]:

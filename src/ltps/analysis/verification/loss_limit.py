@@ -24,7 +24,8 @@ class LossLimitCheck(PromiseCheck):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._lateness = LatenessAudit(history)
-        self._delayed_versions: dict[tuple[ProcessLog, str, int], tuple[int, int]] = {}
+        self._delayed_steps: set[tuple[ProcessLog, str, int, int, int]] = set()
+        """By hop, shard and generation, until the step has closed."""
         # These are indexed by an aggregator's log, generation and shard.
         self._step_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
         self._expired_counts: Counter[tuple[ProcessLog, int, int | None]] = Counter()
@@ -39,7 +40,7 @@ class LossLimitCheck(PromiseCheck):
             for problem in self._lateness.add_closed_step(log, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
         if isinstance(event, StepDelayed):
-            self._delayed_versions[log, event.hop, event.shard] = (event.generation, event.step)
+            self._delayed_steps.add((log, event.hop, event.shard, event.generation, event.step))
             if event.cause == "discards":
                 window = event.step // DISCARD_WINDOW_STEP_COUNT
                 self._delayed_windows.add(
@@ -128,8 +129,10 @@ class LossLimitCheck(PromiseCheck):
             and event.end_to_end_missing_fraction < hop_fraction - FRACTION_TOLERANCE
         ):
             problems.append("logged an end-to-end missing fraction below that of its own hop")
-        delayed_version = self._delayed_versions.get((log, event.hop, event.shard))
-        is_logged = delayed_version == (event.generation, event.step)
+        is_logged = (
+            key := (log, event.hop, event.shard, event.generation, event.step)
+        ) in self._delayed_steps
+        self._delayed_steps.discard(key)
         if event.delay_cause and not is_logged and not log.missing_event_count:
             problems.append(f"was delayed ({event.delay_cause}) without a step_delayed event")
         return problems

@@ -117,7 +117,7 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     return [
         MessageGroup(
             *key[:3],
-            _compress_indices([message.peer.index for message in members]),
+            compress_indices([message.peer.index for message in members]),
             sum(message.marker.chunk_count for message in members),
             sum(message.accepted_count for message in members),
             is_private=key[3] == Stage.PRIVATE,
@@ -128,7 +128,7 @@ def group_messages(messages: list[SealedMessage]) -> list[MessageGroup]:
     ]
 
 
-def _compress_indices(indices: list[int]) -> list[tuple[int, int]]:
+def compress_indices(indices: list[int]) -> list[tuple[int, int]]:
     ranges: list[tuple[int, int]] = []
     for index in indices:
         if ranges and ranges[-1][1] == index - 1:

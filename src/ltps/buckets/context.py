@@ -1,0 +1,123 @@
+"""What all parts of the exchange in one process share during one generation."""
+
+import itertools
+import math
+from collections import deque
+
+import numpy as np
+
+from ltps.buckets import payloads
+from ltps.buckets.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
+from ltps.buckets.plan import Rows
+from ltps.buckets.topology import Topology
+from ltps.exchange.assignment import Assignment
+from ltps.flow.interfaces import PRIORITY_COUNT, Payload
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
+from ltps.tensors.layout import Ids, Layout
+
+URGENT_PRIORITY = 0
+FINAL_REPLY_PRIORITY = 2
+PREFETCH_PRIORITY, PRIVATE_PRIORITY, EARLY_REPLY_PRIORITY = range(
+    PRIORITY_COUNT - 3, PRIORITY_COUNT
+)
+
+# A tag has a serial number, or the step and the bucket of a first gradient message.
+_BUCKET_BITS, _SERIAL_BITS = 20, 44
+_FIRST_MESSAGE_FLAG, _LEVEL_SHIFT, _GENERATION_SHIFT = 1 << _SERIAL_BITS, 45, 46
+_GENERATION_MASK = (1 << 17) - 1
+
+
+def get_gradient_priority(bucket: int, is_urgent: bool) -> int:
+    """Tiles leave in the order of the forward pass, each one's values before the next gradient."""
+    if bucket == SHARED or (bucket == PRIVATE and is_urgent):
+        return 1
+    return PRIVATE_PRIORITY if bucket == PRIVATE else get_tile_priority(bucket) - 1
+
+
+def get_tile_priority(bucket: int) -> int:
+    return min(FINAL_REPLY_PRIORITY + 2 + 2 * (bucket - FIRST_TILE), PREFETCH_PRIORITY - 16)
+
+
+class Context:
+    def __init__(
+        self, node_context: NodeContext, identity: Peer, assignment: Assignment, layout: Layout
+    ) -> None:
+        if node_context.flows is None:
+            raise RuntimeError(f"{identity.name} has no transport for the bucket exchange")
+        self.config = node_context.config
+        self.network = node_context.network
+        self.flows = node_context.flows
+        self.events = node_context.events
+        self.relay = node_context.relay
+        self.identity = identity
+        self.assignment = assignment
+        self.layout = layout
+        self.topology = Topology(self.config, layout, assignment.shard_servers)
+        self.generation = assignment.generation
+        self.first_step = assignment.first_step
+        self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
+        self.step_s = math.inf
+        """The duration of a recent step."""
+        self.local_items: deque[tuple[int, Payload] | Message] = deque()
+        """What a server's aggregator and its owner have sent to each other."""
+        self._serial_numbers = itertools.count()
+        self._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
+
+    def add_peer(self, peer: Peer) -> None:
+        if peer.peer_id != self.identity.peer_id:
+            self.network.add_peer(peer)
+            self.flows.add_peer(peer)
+
+    def remove_peer(self, peer_id: PeerId) -> None:
+        self.network.remove_peer(peer_id)
+        self.flows.remove_peer(peer_id)
+
+    def send_message(self, peer_id: PeerId, message: Message) -> None:
+        if peer_id == self.identity.peer_id:
+            self.local_items.append(message)
+        else:
+            self.network.send_message(peer_id, message)
+
+    def count_chunks(self, payload: Payload) -> int:
+        """The logs count in this unit, on which both ends of a connection agree."""
+        return -(-len(payload) // self.assignment.chunk_size)
+
+    def read_level(self, tag: int) -> Level | None:
+        """Return None for a payload of another generation."""
+        is_current = tag >> _GENERATION_SHIFT == self.generation & _GENERATION_MASK
+        return Level(tag >> _LEVEL_SHIFT & 1) if is_current else None
+
+    def get_gradient_tag(self, level: Level, step: int, bucket: int) -> int:
+        """Return the tag of a sender's first message for a bucket."""
+        serial_number = (step << _BUCKET_BITS | bucket) & _FIRST_MESSAGE_FLAG - 1
+        return self._tag_prefix | level << _LEVEL_SHIFT | _FIRST_MESSAGE_FLAG | serial_number
+
+    def build_payload(
+        self, peer_id: PeerId, header: Header, content: tuple[Rows, Ids] | None = None
+    ) -> Payload:
+        """`content` is the source of the values, and their positions."""
+        data = payloads.encode_header(header)
+        size = payloads.get_values_offset(len(data))
+        size += 4 * content[0].plan.count_values(content[1]) if content else 0
+        if peer_id == self.identity.peer_id:
+            payload = np.empty(size, np.uint8)
+        else:
+            payload = self.flows.allocate_payload(peer_id, size)
+        values = payloads.write_header(payload, data)
+        if content:
+            content[0].gather_rows(content[1], values)
+        return payload
+
+    def send_payload(
+        self, peer_id: PeerId, level: Level, header: Header, payload: Payload, priority: int
+    ) -> None:
+        if isinstance(header, GradientHeader) and not header.provenance.number:
+            tag = self.get_gradient_tag(level, header.step, header.bucket)
+        else:
+            tag = self._tag_prefix | level << _LEVEL_SHIFT | next(self._serial_numbers)
+        if peer_id == self.identity.peer_id:
+            self.local_items.append((tag, payload))
+        else:
+            self.flows.send_payload(peer_id, tag, payload, priority)

@@ -1,0 +1,65 @@
+"""The reliable messages of a connection. Each has its sender's whole state."""
+
+import msgspec
+
+from ltps.buckets.payloads import Level
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.wire.messages import Delivery
+from ltps.link.interfaces import DataPlaneMessage, Message, Peer, PeerId
+from ltps.tensors.model import ModelSpec
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True):
+    """A worker process, whose gradients are due from `first_step` and below `stop_step`."""
+
+    peer_id: PeerId
+    index: int
+    first_step: int | None
+    """None while it joins."""
+    stop_step: int | None = None
+    delivery: Delivery | None = None
+    """Set by its first hop once it is evicted."""
+
+    def is_due(self, step: int) -> bool:
+        has_begun = self.first_step is not None and self.first_step <= step
+        return has_begun and (self.stop_step is None or step < self.stop_step)
+
+
+class ClientState(DataPlaneMessage, frozen=True):
+    """Opens a connection. The client sends no payload before it has a `HopState`."""
+
+    level: Level
+    client: Peer
+    members: list[Member]
+    empty_stop_step: int
+    """The steps below it may close without a gradient."""
+
+
+class JoinOffer(msgspec.Struct, frozen=True, array_like=True):
+    first_step: int
+    """No hop closes this step until it knows the worker's first step, which is not earlier."""
+    first_absent_step: int
+    """No earlier process of the worker contributed this or a later step of the generation."""
+
+    def merge_hops(self, other: "JoinOffer") -> "JoinOffer":
+        return JoinOffer(
+            max(self.first_step, other.first_step),
+            max(self.first_absent_step, other.first_absent_step),
+        )
+
+
+class HopState(DataPlaneMessage, frozen=True):
+    level: Level
+    offers: dict[PeerId, JoinOffer]
+    """For the joining members, of this hop and of all above it."""
+    settled_step: int
+    """The highest `stop_step` of a member below which owners have applied every gradient."""
+    evicted_ids: list[PeerId]
+    """The members of a relay that it must remove."""
+
+
+class AssignmentRelayed(Message, frozen=True):
+    """A worker passes every assignment on to its relay."""
+
+    assignment: Assignment
+    model: ModelSpec

@@ -1,0 +1,173 @@
+"""Plans, which give rows of any width consecutive positions, and values by position."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numba import njit, types
+from numpy.typing import NDArray
+
+from ltps.tensors.id_index import IdIndex, extend_array
+from ltps.tensors.layout import Ids, Values
+from ltps.tensors.memory import NO_ALLOCATION, view_elements
+
+Mask = NDArray[np.bool_]
+
+NO_POSITIONS: Ids = np.empty(0, np.int64)
+NO_VALUES: Values = np.empty(0, np.float32)
+_ALL_ROWS: Mask = np.empty(0, np.bool_)
+_IDS, _MASK, _VALUES = types.int64[::1], types.boolean[::1], types.float32[::1]
+_INPUT = _VALUES.copy(readonly=True)
+_OPTIONS = {"cache": True, "nogil": True, **NO_ALLOCATION}
+
+
+@njit(types.int64(_IDS, _IDS), cache=True, **NO_ALLOCATION)
+def _count_values(offsets: Ids, positions: Ids) -> int:
+    count = 0
+    for position in positions:
+        count += offsets[position + 1] - offsets[position]
+    return count
+
+
+@njit(types.void(_VALUES, _INPUT, _IDS, _IDS), **_OPTIONS)
+def _gather_rows(packed: Values, values: Values, offsets: Ids, positions: Ids) -> None:
+    start = 0
+    for position in positions:
+        width = offsets[position + 1] - offsets[position]
+        target = view_elements(packed, start, width)
+        source = view_elements(values, offsets[position], width)
+        for column in range(width):
+            target[column] = source[column]
+        start += width
+
+
+@njit(types.void(_VALUES, _MASK, _IDS, _IDS, _INPUT, _MASK, types.boolean), **_OPTIONS)
+def _scatter_rows(
+    values: Values,
+    is_set: Mask,
+    offsets: Ids,
+    positions: Ids,
+    packed: Values,
+    is_selected: Mask,
+    adds: bool,
+) -> None:
+    start = 0
+    for index in range(len(positions)):
+        position = positions[index]
+        width = offsets[position + 1] - offsets[position]
+        if not len(is_selected) or is_selected[index]:
+            target = view_elements(values, offsets[position], width)
+            source = view_elements(packed, start, width)
+            if adds and is_set[position]:
+                for column in range(width):
+                    target[column] += source[column]
+            else:
+                for column in range(width):
+                    target[column] = source[column]
+            is_set[position] = True
+        start += width
+
+
+@njit(types.int64(_MASK, _IDS, _MASK, _IDS), cache=True, **NO_ALLOCATION)
+def _take_rows(is_set: Mask, positions: Ids, is_taken: Mask, taken: Ids) -> int:
+    count = 0
+    for index in range(len(positions)):
+        position = positions[index]
+        is_taken[index], taken[count] = is_set[position], position
+        count += is_set[position]
+        is_set[position] = False
+    return count
+
+
+class Plan(IdIndex):
+    """A key's group is its segment. Row i has the values from `offsets[i]` to `offsets[i + 1]`."""
+
+    def __init__(self, widths: Ids, capacity: int = 0) -> None:
+        """`widths` is indexed by segment."""
+        super().__init__(capacity)
+        self._widths = widths
+        self.offsets: Ids = np.zeros(capacity + 1, np.int64)
+        self.peak_count = 0
+        """The capacity that the insertions have needed."""
+
+    def insert_rows(self, segments: Ids | int, ids: Ids) -> Ids:
+        """Add the rows that are absent, and return the position of each row."""
+        start = self.count
+        self.peak_count = max(self.peak_count, start + len(ids))
+        positions = self.insert_keys(ids, segments)
+        if len(self.offsets) <= self.capacity:
+            self.offsets = extend_array(self.offsets, self.capacity + 1)
+        if self.count > start:
+            stops = self._widths[self.groups[start:]].cumsum()
+            self.offsets[start + 1 : self.count + 1] = self.offsets[start] + stops
+        return positions
+
+    def count_values(self, positions: Ids) -> int:
+        return _count_values(self.offsets, positions)
+
+    def split_segments(self, positions: Ids) -> Iterator[tuple[int, Ids]]:
+        """Yield each segment that has one of `positions`, in order, with its positions."""
+        return split_by_label(positions, self.groups[positions])
+
+
+def split_by_label(items: Ids, labels: Ids) -> Iterator[tuple[int, Ids]]:
+    """Yield each of the small, non-negative `labels` in order, with its `items` in their order."""
+    counts, start = np.bincount(labels), 0
+    if len(counts) and counts[-1] < len(items):
+        items = items[labels.astype(np.uint16).argsort(kind="stable")]
+    for label in counts.nonzero()[0].tolist():
+        yield label, items[start : (start := start + counts[label])]
+
+
+class Rows:
+    """Values for some positions of a plan, which may grow. Untouched memory is not committed."""
+
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.values = NO_VALUES
+        self.is_set: Mask = _ALL_ROWS
+
+    def reserve_rows(self) -> None:
+        """Make room for every position of the plan. The previous `values` stay valid."""
+        plan = self.plan
+        if len(self.is_set) < plan.count:
+            self.is_set = extend_zeros(self.is_set, plan.capacity)
+        if len(self.values) < (size := plan.offsets[plan.count]):
+            values = np.empty(size + size // 2 * bool(len(self.values)), np.float32)
+            if len(positions := self.list_positions()):
+                packed = self.gather_rows(positions)
+                _scatter_rows(
+                    values, self.is_set, plan.offsets, positions, packed, _ALL_ROWS, False
+                )
+            self.values = values
+
+    def list_positions(self) -> Ids:
+        return self.is_set.nonzero()[0]
+
+    def store_rows(self, positions: Ids, packed: Values) -> None:
+        self.reserve_rows()
+        offsets = self.plan.offsets
+        _scatter_rows(self.values, self.is_set, offsets, positions, packed, _ALL_ROWS, False)
+
+    def add_rows(self, positions: Ids, packed: Values, is_selected: Mask | None = None) -> None:
+        """`packed` has the values of all `positions`, selected or not."""
+        self.reserve_rows()
+        mask = _ALL_ROWS if is_selected is None else is_selected
+        _scatter_rows(self.values, self.is_set, self.plan.offsets, positions, packed, mask, True)
+
+    def gather_rows(self, positions: Ids, packed: Values | None = None) -> Values:
+        """Return the values of `positions`, which are set, one row after another."""
+        if packed is None:
+            packed = np.empty(self.plan.count_values(positions), np.float32)
+        _gather_rows(packed, self.values, self.plan.offsets, positions)
+        return packed
+
+    def take_rows(self, positions: Ids) -> tuple[Mask, Ids]:
+        """Unset `positions`, but keep their values. Return which were set, as a mask and a list."""
+        is_taken, taken = np.empty(len(positions), np.bool_), np.empty(len(positions), np.int64)
+        return is_taken, taken[: _take_rows(self.is_set, positions, is_taken, taken)]
+
+
+def extend_zeros(array: np.ndarray, length: int) -> np.ndarray:
+    extended = np.zeros(length, array.dtype)
+    extended[: len(array)] = array
+    return extended
