@@ -8,7 +8,7 @@ Random loss changes nothing. journal/flow-transport.md has the measurements.
 
 import math
 
-from ltps.flow.overflow import grow_queue_scale
+from ltps.flow.overflow import QUEUE_SIZE, grow_queue_scale
 from ltps.flow.state import Connection, Path, SentPacket
 from ltps.link.compilation import jitable
 
@@ -16,8 +16,6 @@ INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
 INITIAL_LOCAL_RATE = 20e6
 _MIN_RATE = 10_000.0
-_QUEUE_SIZE = 80_000
-"""The bytes that all senders of a bottleneck together keep in its queue."""
 _COMPETING_SHARE = 0.6
 """Of a link, what all senders together keep behind a queue that TCP fills."""
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
@@ -36,7 +34,7 @@ _QUANTUM_S = 0.001
 @jitable
 def _get_target_delay(path: Path) -> float:
     """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
-    delay = _QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
+    delay = QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
     noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
     return max(delay, delay / 2 + noise_s)
 

@@ -84,12 +84,16 @@ class Path(Record):
     queue_scale: float = MIN_QUEUE_SCALE
     """Up to 1, a factor of the target delay. Above, it admits noise."""
     scale_step: float = 1.0
+    scale_limit: float = 1.0
+    """Applies only below 1."""
     reduction_time: float = -math.inf
     losses: LossCounts
     random_loss_rate: float = 0.25
     excess_loss_count: float
     suspect_losses: LossCounts
     """Since `excess_loss_count` was last 0."""
+    loss_delay: float
+    """The mean queueing delay around those losses."""
 
 
 class Group(Record):
