@@ -1,7 +1,11 @@
 """Identifies what is at a job's paths, so that a resume notices a replacement. Loads kernels."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+
 import msgspec
 
+from ltps.checkpoint.warm_start.offer import WarmStartOffer
 from ltps.checkpoint.warm_start.provider import WarmStartProvider
 from ltps.config.schema import JobConfig
 from ltps.coordinator.run_request import WARM_START_CONTENT_KEY, WARM_START_KEY, RunRequest
@@ -13,7 +17,7 @@ def add_input_files(
 ) -> RunRequest:
     """A file that this host lacks adds no input, and so equals any earlier one."""
     inputs = dict(request.inputs)
-    offer = WarmStartProvider(config, reads_urls=True).inspect_source(None)
+    offer = _inspect_warm_start(config)
     if offer.fingerprint:
         inputs[WARM_START_KEY] = offer.fingerprint
     if offer.content_id and not offer.error:  # The job cannot have started from an outdated copy.
@@ -23,3 +27,12 @@ def add_input_files(
         digests = evaluation_sources.compute_digests()
         inputs |= {key.replace(".script", ".evaluation_script", 1): digests[key] for key in digests}
     return msgspec.structs.replace(request, inputs=inputs)
+
+
+def _inspect_warm_start(config: JobConfig) -> WarmStartOffer:
+    provider = WarmStartProvider(config, reads_urls=True)
+    if not isinstance(config.job.get_warm_start(), str):
+        return provider.inspect_source(None)
+    # fsspec starts a permanent thread, and the launcher has yet to fork its fork servers.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        return pool.submit(provider.inspect_source, None).result()
