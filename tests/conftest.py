@@ -1,6 +1,7 @@
 """Fixtures and settings that all tests share."""
 
 import gc
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from tests.support.ordering import order_tests  # noqa: E402
 # Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
 hypothesis.settings.load_profile("ci")
 
-pytest_plugins = ["tests.support.live_logs"]
+pytest_plugins = ["tests.support.live_logs", "tests.support.quick_tests"]
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -30,6 +31,12 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 def jobs(tmp_path: Path) -> Iterator[JobRunner]:
     with JobRunner(tmp_path) as runner:
         yield runner
+
+
+def pytest_runtest_setup():
+    """A Trainer that an earlier test created in this process must not pool this test's metrics."""
+    if module := sys.modules.get("ltps.torch.validation.pooled_metrics"):
+        module._current = None
 
 
 def pytest_collection_finish():

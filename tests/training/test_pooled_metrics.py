@@ -89,7 +89,7 @@ class OfferRecorded(Exception):
     pass
 
 
-def compute_pooled(monkeypatch, metrics):
+def compute_pooled(metrics):
     """Return the first worker's `compute()`. The other workers only make their offers."""
     offers = []
 
@@ -99,7 +99,6 @@ def compute_pooled(monkeypatch, metrics):
             raise OfferRecorded
         return sum_values(offers)
 
-    monkeypatch.setattr(pooled_metrics, "_current", None)
     for index in reversed(range(len(metrics))):
         pooled_metrics.MetricPool(sum_tensors, index, lambda: True).install()
         if index:
@@ -123,7 +122,7 @@ def compute_pooled(monkeypatch, metrics):
         (torchmetrics.MaxMetric, 4),
     ],
 )
-def test_metric_equals_that_of_one_process(monkeypatch, create_metric, worker_count):
+def test_metric_equals_that_of_one_process(create_metric, worker_count):
     generator = torch.Generator().manual_seed(0)
     reference, *metrics = (create_metric() for _ in range(1 + worker_count))
     for index, metric in enumerate(metrics):
@@ -139,12 +138,12 @@ def test_metric_equals_that_of_one_process(monkeypatch, create_metric, worker_co
             metric.update(*arguments)
             reference.update(*arguments)
     expected, own_states = reference.compute(), metrics[0].clone()
-    torch.testing.assert_close(compute_pooled(monkeypatch, metrics), expected)
+    torch.testing.assert_close(compute_pooled(metrics), expected)
     for name in reference._reductions:  # Later updates add to this worker's own samples.
         torch.testing.assert_close(getattr(metrics[0], name), getattr(own_states, name))
 
 
-def test_metric_that_cannot_be_pooled_is_refused(monkeypatch):
+def test_metric_that_cannot_be_pooled_is_refused():
     class OwnSynchronization(torchmetrics.SumMetric):
         def _sync_dist(self, *arguments, **options):
             torch.distributed.all_reduce(self.sum_value)
@@ -153,9 +152,9 @@ def test_metric_that_cannot_be_pooled_is_refused(monkeypatch):
     large.update(torch.ones(5 << 20))
     own.update(1)
     with pytest.raises(SumError, match=r"cannot pool CatMetric.*`thresholds=`"):
-        compute_pooled(monkeypatch, [large])
+        compute_pooled([large])
     with pytest.raises(RuntimeError, match="OwnSynchronization synchronizes with its own calls"):
-        compute_pooled(monkeypatch, [own])
+        compute_pooled([own])
 
 
 def test_example_selects_by_the_auc_of_all_samples(jobs):
