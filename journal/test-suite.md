@@ -34,6 +34,16 @@ All figures are from a machine that ran other work too.
   part of that is the earlier compilation of the kernels.
 - A pass needs about 150 core-minutes. 14 processes keep 32 cores busy most of the time.
 
+At 4,067 tests, `.ci/run` took 27 minutes on 32 cores with 17 processes.
+
+- The figure of 14 processes no longer held. A sample of 23 job tests, run one at a time on three cores, took 357 s and 379 s of CPU time: 1.1 cores per test.
+  A launch of a trivial job takes 5 s, of which 4.4 are imports on one core. `make test` now starts two processes per three cores.
+- pip spent 33 of its 84 s compiling bytecode on one core. `compileall -j 0` now does that. Debian's packages (22 s) install beside pip, and mypy (27 s) runs beside the kernels' compilation.
+- Fixed waits were no lever: the literal sleeps of 2 s or more add up to under 3 minutes, of about 400 in all processes.
+
+`make test-quick` lists its files in `tests/support/quick_tests.py`. "Every test without a job" was the first idea, but those take about 70 core-minutes, and some need root.
+The list had 1,101 tests, and took 148 s on three cores, without capabilities and without system programs on `PATH`.
+
 ## A requeued Slurm job was signalled again
 
 An independent model tester of the core saw the Slurm test fail once, at a load of 100. The test lowers the job's time limit to 2 minutes, and the requeued job
