@@ -59,7 +59,8 @@ def get_quantum_size(path: Path) -> float:
 @jitable
 def record_packet(path: Path, packet: SentPacket, now: float) -> None:
     if now > path.drain_time + path.network_rtt + _MAX_FEEDBACK_DELAY_S and not path.is_starting:
-        path.rate = min(path.rate, path.mean_rate)  # The last burst's end had fewer competitors.
+        # The last burst's end had fewer competitors. An overflow can precede the first mean.
+        path.rate = min(path.rate, path.mean_rate or path.rate)
     path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
     packet.predicted_delay = path.drain_time - now - path.correction_sum
     path.round_sent_size += packet.packet_size
