@@ -34,5 +34,6 @@ Trusting surviving metadata leaves a gap, known only from reading: a launch that
 
 **What remains.** Two replacements with new names or directories and equal arguments get their indexes by arrival: nothing tells which partition each can read.
 Refusing them would break spare workers and every relaunch on new machines, which are right if the script fetches its data by index. tests/known_issues/test_lost_hosts.py shows it.
+The coordinator warns that it has guessed. A swap exits with 2 when the worker compares its batches with the checkpoint's, also in a running job; before the first checkpoint of trained steps, only the warning remains.
 
 **Tests.** test_worker_indexes.py and test_replacement_indexes.py in tests/launcher.

@@ -43,4 +43,4 @@ All three need a disk that undoes an `fsync`. Disks that are *lost*, on any numb
 **Tests.** tests/recovery/test_cold_start.py, and `test_stores_behind_a_link_are_exported_and_start_a_job` in
 tests/recovery/test_replica_hosts.py.
 
-**Open.** The older checkpoint after a reboot has an expected failure in tests/known_issues/test_lost_hosts.py.
+**Open.** The older checkpoint after a reboot has an expected failure in tests/known_issues/test_lost_hosts.py. That launch warns, also with a replaced host, and the absent host is [found to have diverged](bug-revived-history.md) if it returns to a later launch.

@@ -3,9 +3,10 @@
 import shutil
 import time
 
+from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, create_script
 from tests.support.jobs import wait_until
-from tests.support.scripts import wait_for_exit
+from tests.support.scripts import wait_for_exit, write_job
 
 SCRIPT = f"""import os, pathlib, ltps.torch
 index = ltps.torch.get_worker_index()
@@ -81,6 +82,37 @@ def test_replaced_coordinator_host_does_not_take_the_index_of_a_late_host(jobs):
 
 def test_two_replaced_hosts_keep_their_indexes_in_either_start_order(jobs):
     check_two_replacements(jobs, lambda name, step_count: name)
+
+
+def test_replacements_that_may_have_swapped_partitions_train_no_other_data(jobs):
+    script = """
+    def load_batch(partition_index, step):
+        return torch.tensor([float(os.environ["DATA"]), partition_index, step])
+
+    model = nn.Linear(3, 1)
+    with Trainer(model, SGD(model.parameters(), 0.0)) as trainer:
+        for batch in trainer.iterate_batches(load_batch):
+            time.sleep(0.05)
+            trainer.minimize_loss(model(batch).sum())
+    """
+    settings = {"cluster.worker_count": 2, "data.scope": "worker", "checkpoint.interval_s": 1}
+    job_file = write_job(jobs, script, settings | {"job.step_count": ENDLESS_STEP_COUNT})
+
+    def start_workers(*values):
+        return [
+            jobs.start_node(job_file, f"host-{value}", worker_count=1, environment={"DATA": value})
+            for value in values
+        ]
+
+    job = jobs.start_node(job_file, "output", run_coordinator=True, server_count=2)
+    hosts = start_workers("1", "2")
+    job.wait_for_event("checkpoint_saved", lambda event: event["step"] > 0)
+    for host in hosts:
+        host.kill_host()
+    start_workers("3", "4")  # In either order, both have other data than their predecessors.
+    wait_for_exit(job, 180, ExitCode.INVALID_INPUT)
+    assert "by its order of arrival" in job.read_output()
+    assert "load_batch now returns another batch" in job.read_output()
 
 
 def check_two_replacements(jobs, get_directory_name):

@@ -9,7 +9,8 @@ from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.jobs import wait_until
 
 
-def check_resume_after_disk_loss(jobs, has_rebooted):
+def relaunch_after_disk_loss(jobs, has_rebooted):
+    """Return the first host, and the step that was saved before it lost its disk."""
     settings = {"cluster.worker_count": 1, "cluster.server_count": 2, "checkpoint.interval_s": 1}
     job_file = jobs.write_job(create_script(in_step="time.sleep(0.05)"), settings)
     roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
@@ -34,8 +35,21 @@ def check_resume_after_disk_loss(jobs, has_rebooted):
         )
     )
     jobs.start_node(job_file, "second", server_count=2)
+    return job, saved_step
+
+
+def check_resume_after_disk_loss(jobs, has_rebooted):
+    job, saved_step = relaunch_after_disk_loss(jobs, has_rebooted)
     assert job.wait_for_event("generation_started")["first_step"] >= saved_step
 
 
 def test_job_resumes_from_additional_servers_after_the_first_host_lost_its_disk(jobs):
     check_resume_after_disk_loss(jobs, has_rebooted=False)
+
+
+def test_launch_that_started_before_the_additional_servers_says_how_to_resume_their_run(jobs):
+    job, _ = relaunch_after_disk_loss(jobs, has_rebooted=True)
+    notice = job.wait_for_event(
+        "model_notice", lambda item: "To resume that run" in item["message"]
+    )
+    assert notice["is_warning"]

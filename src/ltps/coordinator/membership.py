@@ -13,6 +13,7 @@ from ltps.control.peer_list import DeltaEncoder
 from ltps.control.placement_messages import ExcludeServer
 from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.control.session import MAX_FENCED_COUNT
+from ltps.coordinator.errors import format_names
 from ltps.coordinator.failure_detector import FailureDetector
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
@@ -325,12 +326,30 @@ class Membership:
 
         if (predecessor := self._find_predecessor(registration)) and is_vacant(predecessor):
             return predecessor.index
-        return self.indexes.choose_index(
+        index = self.indexes.choose_index(
             registration.slot,
             registration.site,
             can_reassign=lambda record: is_vacant(record) and can_take_partition(record.site),
             can_take_unused=lambda site: self.has_all_index_records or can_take_partition(site),
         )
+        if index is not None and scope == "worker":
+            records = self.indexes.get_persistent_records()
+            vacant = [item for item in records if item.slot.role == role and is_vacant(item)]
+            self._report_guessed_index(registration, index, vacant)
+        return index
+
+    def _report_guessed_index(
+        self, registration: messages.Register, index: int, vacant: list[IndexRecord]
+    ) -> None:
+        host_ids = {item.slot.host_id for item in vacant}
+        if len(host_ids) > 1 and index in (item.index for item in vacant):
+            message = (
+                f"host {registration.slot.host_id} got partition {index} by its order of arrival, "
+                f"since it may replace any of {format_names(sorted(host_ids))}. If it has another "
+                "one's data, the job exits with 2: exchange the data of the replacements. Hosts "
+                "with their own job.arguments always get their partitions"
+            )
+            self._context.events.emit(ModelNotice(message, is_warning=True))
 
     def _find_predecessor(self, registration: messages.Register) -> IndexRecord | None:
         """Return the worker that a new one replaces, if not every host can read its partition."""

@@ -15,6 +15,7 @@ from ltps.coordinator.member import Member
 from ltps.coordinator.run_request import EVALUATION_KEY, SELECTION_KEY
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
 from ltps.link.interfaces import PeerId
+from ltps.logs.table_events import ModelNotice
 
 
 class RunAdmission:
@@ -62,6 +63,7 @@ class RunAdmission:
             if registration.run or not (has_job_ended or self._has_lost_stores()):
                 del self._pending[source]
                 self._membership.refuse_process(source, refusal)
+                self._report_earlier_run(registration)
         return None
 
     def announce_run(self) -> None:
@@ -89,6 +91,21 @@ class RunAdmission:
     def _is_undecided(self) -> bool:
         """Whether this leader has neither accepted its launch nor joined a running one."""
         return self._identity.history_id is None and not self._cluster.run.is_accepted
+
+    def _report_earlier_run(self, registration: messages.Register) -> None:
+        """Warn if a refused host may hold the run that this launch was meant to resume."""
+        host, record = registration.host, self._catalog.record
+        if not (host and record and self._cluster.run.has_begun_run) or record.run.restart_id:
+            return
+        other_ids = host.stored_history_ids - self._get_history_ids()
+        if other_ids and not self._host.list_different_inputs(host):
+            message = (
+                "this launch started at step 0, since none of its cluster.server_count servers had "
+                f"a checkpoint, but host {registration.slot.host_id} has run "
+                f"{format_names(sorted(other_ids))}. To resume that run, stop the job, delete the "
+                "directories of the running hosts, and count all servers in cluster.server_count"
+            )
+            self._cluster.events.emit(ModelNotice(message, is_warning=True))
 
     def _has_lost_stores(self) -> bool:
         servers = self._membership.get_members("server")

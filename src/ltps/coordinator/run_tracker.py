@@ -58,6 +58,8 @@ class RunTracker:
         )
         """Whether the output directory has a trace of a saved checkpoint."""
         self.is_accepted = False
+        self.has_begun_run = False
+        """Whether this leader has accepted a launch that found no checkpoint."""
         self.earlier_best_step: int | None = None
         """Set if this launch has changed the training script that scored the best checkpoint."""
         self.repeated_step: int | None = None
@@ -150,7 +152,7 @@ class RunTracker:
         if not (manifest and self.awaits_stop):
             catalog.update_run(step_count=request.step_count)
         self._record_directories()
-        self.is_accepted = True
+        self.is_accepted, self.has_begun_run = True, manifest is None
 
     def follow_job(self, request: FinishRequested | None, step: int | None) -> None:
         """Record a call of `stop_job`, and the arguments of new workers."""
