@@ -106,6 +106,7 @@ def record_delays(
 @jitable
 def _finish_round(path: Path, now: float) -> None:
     delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
+    path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * path.jitter
     is_rate_used = path.is_limited and path.round_sent_size > path.rate * _MIN_ROUND_S / 2
     if delay > target or is_rate_used:
         growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)

@@ -46,7 +46,8 @@ def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
 @jitable
 def _handle_excess_loss(path: Path) -> None:
     loss_rate = get_loss_rate(path.suspect_losses)
-    if path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and loss_rate < _MAX_RANDOM_LOSS_RATE:
+    is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
+    if is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE:
         path.losses.total, path.losses.lost = path.suspect_losses.total, path.suspect_losses.lost
         path.random_loss_rate, path.scale_step = loss_rate, _MAX_SCALE_STEP
         path.scale_limit = 1.0
@@ -68,7 +69,7 @@ def record_losses(path: Path, total: int, lost_count: int, send_time: float, now
     path.random_loss_rate = min(
         path.random_loss_rate, loss_rate + 3 * deviation / path.losses.total
     )
-    if path.queue_scale < _SHORT_QUEUE_SCALE:
+    if path.queue_scale < _SHORT_QUEUE_SCALE and not path.is_queue_long:
         weight = min(total / (2 * _LOSS_MEMORY_COUNT), 1.0)
         path.random_loss_rate += (loss_rate - path.random_loss_rate) * weight
     if send_time <= path.reduction_time + path.network_rtt:

@@ -74,6 +74,8 @@ class Path(Record):
     round_delay_sum: float
     is_limited: bool
     """The pacer has delayed data in this round."""
+    is_queue_long: bool
+    """The last round's delay exceeded what the target and noise explain."""
     empty_round_count: int
     is_starting: bool = True
     """The rate doubles in each round with an empty queue, until a queue has been long."""
