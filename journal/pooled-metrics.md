@@ -13,7 +13,7 @@ gathers its states in `compute()`. A ported script has no process group, so the 
 | | **In the offers of `average_metrics`** | Waiting, uneven partitions, a new leader and rollbacks already work there |
 | torchmetrics | Refuse `compute()`, and document `sum_tensors` | Every script must change, and the exact AUC keeps lists, which have no sum |
 | | Its `dist_sync_fn` argument | One round trip per state, and in release 1.0 a worker without samples makes fewer calls than the others. Not built |
-| | **Wrap `Metric.sync`** | One call per `compute()`. A state that is not a sum gets a name per worker, so a gather needs no second mechanism. It uses four private attributes; the tests pass with 1.0.3 and 1.9.0 |
+| | **Wrap `Metric.sync` and `_sync_dist`** | One call per `compute()`. A state that is not a sum gets a name per worker, so a gather needs no second mechanism. It uses three private names; the tests pass with 1.0.3, and with 1.9.0 except for TorchRec, which requires 1.0.3 |
 
 ## Consequences
 
@@ -24,4 +24,8 @@ gathers its states in `compute()`. A ported script has no process group, so the 
 - If some workers call `sum_tensors` while others call `average_metrics`, the smaller group is served first: it is in a call that the others omit.
   Always serving sums first would split a sum whenever worker 0 logs a metric of its own.
 
-A wrong guess: that a tensor state has one shape on all workers. `PearsonCorrCoef` has `()` after one update and `(1,)` after two.
+Two wrong guesses:
+
+- That a tensor state has one shape on all workers. `PearsonCorrCoef` has `()` after one update and `(1,)` after two.
+- That a class which overrides `_sync_dist` calls `torch.distributed` itself, and can be refused. That refused TorchRec's AUC, which only concatenates its lists first.
+  A class is now refused if its call does not reach the base method.

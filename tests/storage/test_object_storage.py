@@ -23,7 +23,7 @@ from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST
 from tests.support.jobs import LTPS_COMMAND, TIMEOUT_S, JobRunner, run_ltps
 from tests.support.s3 import S3Server
-from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, write_job
+from tests.support.scripts import BEST_SCORE, SINGLE_WORKER, run_with_rollback, write_job
 
 SCRIPT = """
 model = UseCounts(3)
@@ -95,6 +95,14 @@ def test_only_the_coordinator_host_reads_a_checkpoint(server, first_night, jobs)
     job.wait_for_exit(), worker.wait_for_exit()
     assert job.load_model()["counts"].tolist() == [4, 4, 4]
     assert_no_credentials(server, jobs.directory)
+
+
+def test_server_that_is_lost_before_the_first_checkpoint_gets_the_download(
+    server, first_night, jobs
+):
+    script = SCRIPT.replace("for epoch", "wait_for_fault()\n    for epoch")
+    job = run_with_rollback(jobs, script, {"job.initial_checkpoint": "s3://models/first/best"})
+    assert job.load_model()["counts"].tolist() == [3, 3, 3]
 
 
 def list_downloaded_tensors(url, is_checkpoint):

@@ -10,6 +10,9 @@ import torch
 import torchmetrics
 from safetensors.torch import load_file
 from torchmetrics import classification, retrieval
+from torchrec.metrics.auc import AUCMetric
+from torchrec.metrics.metrics_config import DefaultTaskInfo
+from torchrec.metrics.ne import NEMetric
 
 from ltps.control.tensor_sums import SumError, check_size, get_byte_count, sum_arrays
 from ltps.exchange.assignment import ExitCode
@@ -143,17 +146,33 @@ def test_metric_equals_that_of_one_process(create_metric, worker_count):
         torch.testing.assert_close(getattr(metrics[0], name), getattr(own_states, name))
 
 
+@pytest.mark.parametrize("metric_class", [AUCMetric, NEMetric])
+def test_torchrec_metric_equals_that_of_one_process(metric_class):
+    task = DefaultTaskInfo
+    reference, *metrics = (metric_class(1, 0, 50, [task], window_size=1000) for _ in range(4))
+    generator = torch.Generator().manual_seed(0)
+    for index in range(5):
+        scores = torch.rand(50, generator=generator) ** (1 + index % 3)
+        values = {"predictions": scores, "weights": torch.ones(50)}
+        values["labels"] = torch.bernoulli(scores, generator=generator)
+        for metric in reference, metrics[index % 3]:
+            metric.update(**{key: {task.name: value} for key, value in values.items()})
+    expected = reference.compute()
+    torch.testing.assert_close(compute_pooled(metrics), expected)
+
+
 def test_metric_that_cannot_be_pooled_is_refused():
     class OwnSynchronization(torchmetrics.SumMetric):
         def _sync_dist(self, *arguments, **options):
-            torch.distributed.all_reduce(self.sum_value)
+            if torch.distributed.is_initialized():
+                torch.distributed.all_reduce(self.sum_value)
 
     large, own = torchmetrics.CatMetric(), OwnSynchronization()
     large.update(torch.ones(5 << 20))
     own.update(1)
     with pytest.raises(SumError, match=r"cannot pool CatMetric.*`thresholds=`"):
         compute_pooled([large])
-    with pytest.raises(RuntimeError, match="OwnSynchronization synchronizes with its own calls"):
+    with pytest.raises(RuntimeError, match="OwnSynchronization synchronizes with its own code"):
         compute_pooled([own])
 
 

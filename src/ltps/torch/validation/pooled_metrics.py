@@ -5,7 +5,7 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 from torch import Tensor
@@ -31,14 +31,13 @@ class MetricPool:
     def install(self) -> None:
         global _current
         _current = self
-        call_after_import("torchmetrics.metric", _wrap_sync_method)
+        call_after_import("torchmetrics.metric", _wrap_sync_methods)
 
     def pool_states(self, metric: Any) -> dict[str, Any]:
         """Return the states that `metric.sync()` would produce with a process group.
 
         A state that is not a sum is gathered: each worker offers it under a name of its own.
         """
-        from torchmetrics.metric import Metric
         from torchmetrics.utilities.data import dim_zero_sum
 
         kind = type(metric).__name__
@@ -46,11 +45,6 @@ class MetricPool:
             raise RuntimeError(
                 f"{kind}.compute() covers all workers only inside the Trainer's `with` block; call "
                 f"it there, or {_OPT_OUT}"
-            )
-        if type(metric)._sync_dist is not Metric._sync_dist:
-            raise RuntimeError(
-                f"{kind} synchronizes with its own calls of torch.distributed, which has no "
-                f"process group under ltps; compute it in job.evaluation_script, or {_OPT_OUT}"
             )
         tensors = {}
         for name, reduce in metric._reductions.items():
@@ -100,13 +94,28 @@ def _reduce_parts(parts: list[Tensor], own_state: Any, reduce: Any) -> Any:
     return reduce(gathered) if reduce and parts else gathered
 
 
+class _PoolRequest:
+    """The `dist_sync_fn` of one `sync()`. A subclass passes it on to `Metric._sync_dist`."""
+
+    def __init__(self, pool: MetricPool, metric: Any) -> None:
+        self.pool = pool
+        self.is_served = False
+        self.error = RuntimeError(
+            f"{type(metric).__name__} synchronizes with its own code, which needs a process group; "
+            f"compute it in job.evaluation_script, or {_OPT_OUT}"
+        )
+
+    def __call__(self, *_: object, **__: object) -> NoReturn:
+        raise self.error
+
+
 @functools.cache
-def _wrap_sync_method() -> None:
+def _wrap_sync_methods() -> None:
     from torchmetrics.metric import Metric
 
-    sync_with_process_group = Metric.sync
+    original_sync, original_sync_dist = Metric.sync, Metric._sync_dist
 
-    @functools.wraps(sync_with_process_group)
+    @functools.wraps(original_sync)
     def sync(
         metric: Any,
         dist_sync_fn: Any = None,
@@ -114,15 +123,23 @@ def _wrap_sync_method() -> None:
         should_sync: bool = True,
         distributed_available: Any = None,
     ) -> None:
-        sync_with_process_group(
-            metric, dist_sync_fn, process_group, should_sync, distributed_available
-        )
+        original_sync(metric, dist_sync_fn, process_group, should_sync, distributed_available)
         is_local = should_sync and not metric._is_synced and metric._reductions
         if is_local and _current and _current.process_id == os.getpid():
-            states = _current.pool_states(metric)
-            metric._cache = {name: getattr(metric, name) for name in states}
-            for name, state in states.items():
-                setattr(metric, name, state)
-            metric._is_synced = True
+            original_sync(
+                metric, request := _PoolRequest(_current, metric), None, True, lambda: True
+            )
+            if not request.is_served:
+                raise request.error
 
-    Metric.sync = sync  # type: ignore[method-assign,assignment]
+    @functools.wraps(original_sync_dist)
+    def sync_dist(metric: Any, *arguments: Any, **options: Any) -> None:
+        request = arguments[0] if arguments else options.get("dist_sync_fn")
+        if not isinstance(request, _PoolRequest):
+            original_sync_dist(metric, *arguments, **options)
+            return
+        for name, state in request.pool.pool_states(metric).items():
+            setattr(metric, name, state)
+        request.is_served = True
+
+    Metric.sync, Metric._sync_dist = sync, sync_dist  # type: ignore[method-assign,assignment]
