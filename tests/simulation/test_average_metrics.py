@@ -14,17 +14,18 @@ def check_means(simulation):
     result = simulation.run()
     assert result.violations == []
     assert simulation.means == {step: dict.fromkeys(range(3), SCORES[step]) for step in SCORES}
-    assert {(item["step"], item["values"]["score"]) for item in result.get_records("metrics")} == {
-        *SCORES.items()
-    }
+    logged = {(item["step"], item["values"]["score"]) for item in result.get_records("metrics")}
+    assert logged == (set() if simulation.uses_sums else {*SCORES.items()})
     assert result.get_records("model_notice") == []
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("target", ["coordinator", "server:1"])
-def test_process_is_killed_between_the_offers(monkeypatch, target, seed):
+@pytest.mark.parametrize("uses_sums", [False, True])
+def test_process_is_killed_between_the_offers(monkeypatch, target, seed, uses_sums):
     rules = [FaultRule(drop=0.1)]
     simulation = ValidatedSimulation(monkeypatch, SCORES, SETTINGS, rules=rules, seed=seed)
+    simulation.uses_sums = uses_sums
 
     def kill_process(step, index):
         if (step, index) == (5, seed) and not simulation.faults.injected_faults:
@@ -37,8 +38,10 @@ def test_process_is_killed_between_the_offers(monkeypatch, target, seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_coordinator_is_killed_after_answering_only_some_workers(monkeypatch, seed):
+@pytest.mark.parametrize("uses_sums", [False, True])
+def test_coordinator_is_killed_after_answering_only_some_workers(monkeypatch, seed, uses_sums):
     simulation = ValidatedSimulation(monkeypatch, SCORES, SETTINGS, seed=seed)
+    simulation.uses_sums = uses_sums
     faults = simulation.faults
 
     def disconnect_worker(step, index):

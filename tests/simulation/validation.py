@@ -2,6 +2,9 @@
 
 from collections import defaultdict
 
+import numpy as np
+
+from ltps.control.tensor_sums import decode_array, encode_array
 from ltps.simulation import Scenario, create_config
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.runner import Simulation
@@ -14,6 +17,8 @@ class ValidatedSimulation(Simulation):
 
     def __init__(self, monkeypatch, scores: dict[int, float], settings=None, **options):
         self.scores = scores
+        self.uses_sums = False
+        """Whether the workers get their means through `sum_tensors`."""
         self.means = defaultdict(dict)
         """By step and worker."""
         self.wait_times = defaultdict(list)
@@ -52,6 +57,14 @@ class ValidatedSimulation(Simulation):
                 self.on_result(step, index)
                 on_ready(start)
 
-            node.average_metrics({"score": self.scores[step] + index - 1}, 1, continue_training)
+            def divide_sum(sums):
+                continue_training({"score": decode_array(sums["score"]).item() / 3})
+
+            score = self.scores[step] + index - 1
+            if self.uses_sums:
+                arrays = {"score": encode_array(np.array(score))}
+                node.average_metrics({}, 0, divide_sum, arrays=arrays)
+            else:
+                node.average_metrics({"score": score}, 1, continue_training)
 
         node.context.executor.call_later(0.001 + 0.01 * index, offer_metrics)
