@@ -123,6 +123,10 @@ class Owner(Hop):
     def dense_version(self) -> int:
         return min(self._tile_versions.values())
 
+    def get_tile_versions(self) -> dict[range, int]:
+        tiles = self._context.topology.tiles
+        return {tiles[bucket]: version for bucket, version in self._tile_versions.items()}
+
     @property
     def _is_between_steps(self) -> bool:
         """Until then, early replies would compete with the critical traffic."""

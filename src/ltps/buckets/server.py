@@ -92,6 +92,9 @@ class ServerBuckets:
     def get_dense_version(self, shard: int) -> int:
         return self._owner.dense_version if self._owner else 0
 
+    def get_tile_versions(self) -> dict[range, int]:
+        return self._owner.get_tile_versions() if self._owner else {}
+
     def lacks_batches(self, shard: int) -> bool:
         return self._owner is not None and self._owner.lacks_batches
 

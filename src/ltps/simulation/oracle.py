@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from ltps.buckets.server import ServerBuckets
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.link.interfaces import Peer, PeerId
@@ -24,6 +25,7 @@ from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.shard_state import ShardState
 from ltps.worker.node import StepStart, WorkerNode
 
+ALL_ROWS = range(2**62)
 EXACT_TOLERANCE = 1e-5
 QUANTIZED_TOLERANCE = 0.004
 """Half a level of int8."""
@@ -143,14 +145,16 @@ class Oracle:
             if shard in generation.moved_shards:
                 generation.moved_shards.remove(shard)
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
+            if isinstance(plane, ServerBuckets):
+                tiles = plane.get_tile_versions()
+            else:
+                tiles = {ALL_ROWS: plane.get_dense_version(shard)}
             if (previous_version := generation.versions.get(shard)) == version:
                 if plane.get_published_version(shard) > version:
-                    has_dense_rows = plane.get_dense_version(shard) > version
-                    self._record_version(
-                        generation, plane.states[shard], version + 1, has_dense_rows
-                    )
+                    newer_tiles = [rows for rows, item in tiles.items() if item > version]
+                    self._record_version(generation, plane.states[shard], version + 1, newer_tiles)
                 continue
-            self._record_version(generation, plane.states[shard], version, True)
+            self._record_version(generation, plane.states[shard], version, list(tiles))
             generation.versions[shard], state = version, plane.states[shard]
             if previous_version is None:
                 self.checkpoints.check_restored_state(number, version, state)
@@ -162,12 +166,13 @@ class Oracle:
             generation.counters.observe_state(state, generation.closed_steps.get(shard))
 
     def _record_version(
-        self, generation: _Generation, state: ShardState, version: int, has_dense_rows: bool
+        self, generation: _Generation, state: ShardState, version: int, tiles: list[range]
     ) -> None:
         for segment, history in generation.histories.items():
-            if segment == DENSE_SEGMENT and not has_dense_rows:
-                continue
-            if rows := history.record_version(state, version):
+            parts = tiles if segment == DENSE_SEGMENT else [ALL_ROWS]
+            if rows := [
+                row for ids in parts for row in history.record_version(state, version, ids)
+            ]:
                 self._report_violation(
                     f"a later stage of step {version - 1} changed rows {rows} of segment "
                     f"{segment}, which an earlier one had changed or the next step had read"

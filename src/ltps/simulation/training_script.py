@@ -56,7 +56,30 @@ class TrainingScript:
         return Oracle.create_worker_state(self._identity.index, self._next_step)
 
     def _begin_step(self) -> None:
-        self._node.begin_step(self._require_sequential_steps)
+        # As in the Trainer, each worker awaits the later dense tiles in its own share of the steps.
+        allows_pending_dense = (self._next_step + self._identity.index) % 3 > 0
+        self._node.begin_step(self._handle_start, allows_pending_dense)
+
+    def _handle_start(self, start: StepStart | None) -> None:
+        step = self._workload.options.sequential_step
+        is_plain = start and not start.is_restore and start.step < self._stop_step
+        if is_plain and (step is None or self._is_sequential):
+            self._require_sequential_steps(start)
+        else:
+            self._await_dense_rows(lambda: self._require_sequential_steps(start))
+
+    def _await_dense_rows(self, on_ready: Callable[[], None]) -> None:
+        if self._node.has_dense_rows(rows := range(len(self._node.dense))):
+            on_ready()
+        else:
+            self._oracle.counts["dense_waits"] += 1
+            self._node.await_dense_rows(rows, lambda _: on_ready())
+
+    def _check_dense_rows(self, start: StepStart) -> None:
+        """Check those that the node has declared current."""
+        node, ids = self._node, range(self._workload.options.weight_row_count)
+        rows = np.array([row for row in ids if node.has_dense_rows(range(row, row + 1))], np.int64)
+        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
 
     def _require_sequential_steps(self, start: StepStart | None) -> None:
         """The script changes its state at the end of the iteration of `sequential_step`."""
@@ -91,8 +114,9 @@ class TrainingScript:
             self._prefetched_step = -1
             self._substituted.clear()
             self._oracle.check_restored_states(self._identity, start)
-        rows = np.arange(workload.options.weight_row_count)
-        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
+        self._has_pending_dense = not node.has_dense_rows(range(len(start.dense)))
+        if not (node.context.flows and self._is_interrupted(start)):
+            self._check_dense_rows(start)
         if start.needs_state:
             node.submit_state(self._capture_state())
         self._partition = self._choose_partition(start.step)
@@ -125,8 +149,7 @@ class TrainingScript:
         return partition
 
     def _compute_step(self, start: StepStart, ids: Ids, values: Values) -> None:
-        assignment = self._node.control.assignment
-        if values.any() or (assignment and assignment.generation == start.generation):
+        if values.any() or not self._is_interrupted(start):
             self._oracle.check_pull(self._identity, start, EMBEDDING_SEGMENT, ids, values)
         options = self._workload.options
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
@@ -137,7 +160,17 @@ class TrainingScript:
         if options.weight_gradient_fraction and start.step % 4 < 2 + self._identity.index % 2:
             self._weight_s = duration_s * self._rng.uniform(0, 2 * options.weight_gradient_fraction)
         push_gradient = functools.partial(self._push_gradient, start, ids)
-        self._call_later(duration_s - self._weight_s, push_gradient)
+
+        def finish_forward_pass() -> None:
+            if self._has_pending_dense and not self._is_interrupted(start):
+                self._check_dense_rows(start)
+            self._call_later(duration_s - self._weight_s, push_gradient)
+
+        self._await_dense_rows(finish_forward_pass)
+
+    def _is_interrupted(self, start: StepStart) -> bool:
+        assignment = self._node.control.assignment
+        return not (assignment and assignment.generation == start.generation)
 
     def _push_gradient(self, start: StepStart, ids: Ids, now: float) -> None:
         workload = self._workload
@@ -156,11 +189,21 @@ class TrainingScript:
             is_last = start.step + 1 >= self._stop_step and not workload.options.breaks_loop
             self._node.push_rows(rows, workload.hyperparameters, is_flush or is_last)
             dense = dataclasses.replace(gradient, tables={})
+            if self._node.context.flows:
+                dense = self._push_first_tiles(dense)
             self._call_later(
                 self._weight_s, functools.partial(self._end_step, start, dense, is_flush)
             )
         else:
             self._end_step(start, gradient, is_flush, now)
+
+    def _push_first_tiles(self, gradient: Gradient) -> Gradient:
+        """Send some of the first dense rows, and return the others."""
+        rows, values = gradient.dense_rows, gradient.dense_values
+        count = self._rng.integers(len(rows))
+        part = self._node.encode_gradient(Gradient(rows[:0], values[:0], {}, [(0, values[:count])]))
+        self._node.send_slice(part.critical)
+        return Gradient(rows[count:], values[count:], {})
 
     def _end_step(self, start: StepStart, gradient: Gradient, is_flush: bool, now: float) -> None:
         workload = self._workload

@@ -29,14 +29,17 @@ class ValueHistory:
         self._has_deltas = has_deltas
         self._max_errors = np.zeros_like(self._values)
 
-    def record_version(self, state: ShardState, version: int) -> list[int]:
-        """Record a stage of `version`. Return the rows that a later stage should not have changed.
+    def record_version(self, state: ShardState, version: int, ids: range) -> list[int]:
+        """Record a stage of `version` for the rows in `ids`.
 
-        Those are the rows that the first stage has changed too, or that step `version` has read.
+        Return the rows that a later stage should not have changed: those that the first stage has
+        changed too, or that step `version` has read.
         """
         rows = self._shard_rows[state.shard]
+        positions = np.flatnonzero((rows >= ids.start) & (rows < ids.stop))
+        rows = rows[positions]
         current, previous = version % VERSION_CAPACITY, (version - 1) % VERSION_CAPACITY
-        values, recorded = state.parameters[self._segment][: len(rows)], self._values[current, rows]
+        values, recorded = state.parameters[self._segment][positions], self._values[current, rows]
         self._values[current, rows] = values
         if (self._versions[current, rows] == version).all():
             is_final = (recorded != self._values[previous, rows]).any(axis=1)
