@@ -19,6 +19,7 @@ _ACCESS_HINTS = {
     "certificate required": "set metadata.etcd_certificate_file",
     "CommonName of client": "with authentication, use a client certificate without a common name",
 }
+_HANDSHAKE_ERRORS = ("in violation of protocol", "wrong version number", "Connection reset")
 _EXPIRED_TOKEN_ERRORS = ("invalid auth token", "revision of auth store is old")
 
 
@@ -107,6 +108,7 @@ class EtcdClient:
             message += " (if etcd is only slow, raise cluster.failure_timeout_s)"
         if "database space exceeded" in cause:
             message += " (etcd is full: run etcdctl compaction, defrag and alarm disarm)"
-        if "in violation of protocol" in cause or "wrong version number" in cause:
+        is_tls = self._endpoint.url.startswith("https:")
+        if is_tls and any(text in cause for text in _HANDSHAKE_ERRORS):
             message += " (if this endpoint has no TLS, write http:// to connect unencrypted)"
         return MetadataError(message)
