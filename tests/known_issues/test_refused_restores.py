@@ -85,22 +85,3 @@ def test_large_frozen_bfloat16_parameter_is_accepted(tmp_path):
     except ValueError as error:
         raise AssertionError(error) from None
     assert len(steps) == 2
-
-
-FIRST_STEP_BRANCH = """
-import operator
-
-count, start_time = 0, None
-with ltps.torch.Trainer(model, optimizer) as trainer:
-    for batch in trainer.iterate_batches(range(9)):
-        if count == 0:
-            start_time = 1.0
-        train_batch(batch)
-        operator.call(lambda *_: None, trainer, count := count + 1)
-        assert start_time
-"""
-
-
-@mark_known_issue("the counter is restored, but not what its first value has initialized")
-def test_resume_runs_the_first_step_branch_of_a_logged_counter(tmp_path):
-    assert len(train_script(tmp_path, FIRST_STEP_BRANCH, {5: "step_count"})) == 9

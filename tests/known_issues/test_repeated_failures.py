@@ -3,16 +3,8 @@
 from ltps.simulation import Fault, WorkloadOptions
 from tests.known_issues.support import mark_known_issue
 from tests.simulation.test_reader_waits import create_simulation, run_to_end
-from tests.support.scripts import SINGLE_WORKER, wait_for_exit, wait_for_script, write_job
+from tests.support.scripts import wait_for_exit, wait_for_script, write_job
 
-LOOP_VARIABLE_SCRIPT = """
-model = UseCounts(4)
-with Trainer(model, SGD(model.parameters(), lr=1.0)) as trainer:
-    for batch in trainer.iterate_batches(lambda partition, step: torch.tensor([step % 4])):
-        trainer.minimize_loss(model(batch))
-assert "FAILS" not in os.environ
-print("last batch:", batch)
-"""
 RESTARTED_SCRIPT = """
 model = UseCounts(100)
 with Trainer(model, SGD(model.parameters(), lr=3.0)) as trainer:
@@ -34,13 +26,6 @@ def test_rollback_skips_the_batch_whose_worker_was_killed():
     simulation.faults.inject_fault(Fault("kill", "worker:2", 0.5))
     records = run_to_end(simulation).get_records("worker_step")
     assert (2, 4) not in [(record["partition"], record["step"]) for record in records]
-
-
-@mark_known_issue("the rerun's loop has no iteration, so `batch` is undefined")
-def test_rerun_of_the_final_code_has_the_loop_variable(jobs):
-    job_file = write_job(jobs, LOOP_VARIABLE_SCRIPT, SINGLE_WORKER | {"job.step_count": 4})
-    wait_for_exit(jobs.start_job(job_file, environment={"FAILS": "1"}), 120, 1)
-    wait_for_exit(jobs.start_job(job_file, "--resume"), 120)
 
 
 @mark_known_issue("the restarted scripts are lost with their relay", strict=False)

@@ -10,6 +10,7 @@ import numpy as np
 from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Peer
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
+from ltps.torch import mark_transient
 from ltps.torch.data.loader_history import needs_full_replay
 from ltps.torch.restore.loop_draws import skipped_validation_flags
 from ltps.torch.restore.loop_replay import replay_flags
@@ -36,9 +37,11 @@ class ScriptedClient:
     has_finished = has_pending_dense = False
 
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
+        mark_transient(self)
         cluster = {"worker_count": worker_count, "shard_count": 1}
         self.config = JobConfig(job={"script": "train.py"}, cluster=cluster)
         self.events = self.script_clock = mock.MagicMock()
+        self.script_clock.forward_pass_count = 0
         self.restrict_data_scope = self.prefetch_rows = self.release_shards = lambda *_: None
         self.steps = {}
         """The `next_record` of each step that no rollback has undone."""
@@ -116,6 +119,9 @@ class ScriptedClient:
     def declare_model(self, model, *_):
         self._layout = Layout(model, 1)
         return self._layout
+
+    def get_partition(self, step):
+        return self._index
 
     def get_launch_id(self):
         return self._launch_id

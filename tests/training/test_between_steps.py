@@ -70,7 +70,7 @@ def test_moving_average_starts_from_the_job_and_includes_the_last_step(jobs):
     job_file = jobs.write_job(script, EXACT_MODE)
     jobs.run_job(job_file, overrides={"job.step_count": 3})
     values = [event["values"] for event in jobs.run_job(job_file).read_events("metrics")]
-    assert values == [{"first": 0, "average": 2}] * 2 + [{"first": 3, "average": 3.5}] * 2
+    assert values == [{"first": 0, "average": 2}] * 2 + [{"first": 0, "average": 3.5}] * 2
 
 
 @pytest.mark.parametrize(("guard", "method"), [("True", None), ('__name__ == "__main__"', "spawn")])

@@ -622,11 +622,5 @@ def test_restore_keeps_the_best_weights_beside_their_score(tmp_path, initial_val
     assert_exact_restores(tmp_path, BEST_WEIGHTS.format(initial_value=initial_value, size=2))
 
 
-@pytest.mark.parametrize("initial_value", ["torch.zeros(3)", "torch.zeros(20_000)"])
-def test_resume_names_best_weights_that_are_too_large_to_save(tmp_path, initial_value):
-    path, client = tmp_path / "train.py", ScriptedClient({7: "preemption"})
-    path.write_text(HEADER + BEST_WEIGHTS.format(initial_value=initial_value, size=20_000))
-    steps = client.run_script(lambda: runpy.run_path(str(path), {"client": client}, "__main__"))
-    assert steps.keys() == {*range(12), "result"}
-    expected = "the script's best_weights was its initial value instead of a later value, which"
-    assert expected in str(client.events.emit.call_args_list)
+def test_resume_keeps_large_best_weights(tmp_path):
+    assert_exact_restores(tmp_path, BEST_WEIGHTS.format(initial_value="None", size=200_000))

@@ -119,12 +119,11 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
         job.signal_node("server:1")
     job.wait_for_exit()
     first_steps = [event["first_step"] for event in job.read_events("generation_started")]
-    # The new processes of a counting loop's two workers join together, or one after the other.
-    restart_counts = [1, 2] if case.loop == "islice" else [0]
-    assert first_steps in [[0, 10, 10] + [10] * count for count in restart_counts]
+    # The new processes of the two workers join together, or one after the other.
+    assert first_steps in ([0, 10, 10, 10], [0, 10, 10, 10, 10])
     losses = job.read_events("node_lost")
     restarted = sorted(item["name"] for item in losses if item["reason"] == SCRIPT_RESTART_REASON)
-    assert restarted == (["worker:0", "worker:1"] if case.loop == "islice" else [])
+    assert restarted == ["worker:0", "worker:1"]
     assert [item["name"] for item in losses if item["name"] not in restarted] == ["server:1"]
     for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
         expected = list(map(data_cases.hash_records, case.run_plain_pytorch(index)))

@@ -11,7 +11,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import ltps
-from ltps.torch.restore import loop_state
+from ltps.torch.restore import loop_state, script_variables
 from tests.support.scripts import SINGLE_WORKER, STOP_SIGNAL, run_until_interruption, write_job
 from tests.training.scripted_client import ScriptedClient
 
@@ -162,9 +162,9 @@ def train_with_results(faults, read_logits):
             for batch in trainer.iterate_batches(range(5)):
                 client.next_record, start_time = state["log"].copy(), time.time()
                 predictions = (torch.arange(40) + trainer.is_skipping).tolist()
-                correct_count, iteration_time = batch + trainer.is_skipping, repr(start_time)
+                correct_count, client.start_time = batch + trainer.is_skipping, start_time
                 output, logits = train_batch(trainer, batch)
-                assert repr(start_time) == iteration_time
+                assert start_time == client.start_time
                 loss, value = output.losses["main"]
                 results = loss.item(), value, correct_count, sum(predictions), read_logits(logits)
                 state["log"].append(results)
@@ -184,13 +184,13 @@ def test_repeated_iteration_has_its_earlier_results():
     "read_logits", [lambda logits: logits[7].item(), copy.deepcopy, lambda logits: logits]
 )
 def test_use_of_a_result_that_did_not_fit_is_reported(monkeypatch, read_logits):
-    monkeypatch.setattr(loop_state, "_MAX_RESULT_BYTES", 10_000)
-    monkeypatch.setattr(loop_state, "ModelNotice", notice := mock.Mock())
+    monkeypatch.setattr(loop_state, "_MAX_TEMPORARY_BYTES", 10_000)
+    monkeypatch.setattr(script_variables, "ModelNotice", notice := mock.Mock())
     assert train_with_results({2: "preemption"}, len) == train_with_results({}, len)
     notice.assert_not_called()
     assert len(train_with_results({2: "preemption"}, read_logits)) == 5
-    notice.assert_called_once_with(mock.ANY, is_warning=True, may_harm_model=True)
-    assert "read train_batch.logits after trainer.step" in notice.call_args.args[0]
+    notice.assert_called_with(mock.ANY, is_warning=True, may_harm_model=True)
+    assert "train_batch().logits was too large to save" in str(notice.call_args_list)
 
 
 OMITTED_ITERATION = """

@@ -49,7 +49,8 @@ def train_samples(client, build_loader, stop_step=None, epoch_count=1, **options
     ],
 )
 def test_resume_with_another_batch_size_reads_each_sample_once(build_loader, sizes):
-    client, sizes = ScriptedClient({2: "step_count", 4: "preemption", 5: "rollback"}), iter(sizes)
+    client = ScriptedClient({2: "step_count", 4: "preemption", 5: "rollback"})
+    sizes = itertools.chain(sizes, itertools.repeat(sizes[-1]))
     assert sorted(train_samples(client, lambda: build_loader(next(sizes)))) == list(ITEMS)
 
 
@@ -178,12 +179,13 @@ def test_break_releases_the_iterator_and_its_batches():
     def run_script():
         with open_trainer(get_ids=get_ids) as trainer:
             for step_count in (1, 3):
-                for _ in itertools.islice(trainer.iterate_batches(Stream()), step_count):
+                # The snapshots of the latest steps refer to a batch that a variable has held.
+                for _ in map(len, itertools.islice(trainer.iterate_batches(Stream()), step_count)):
                     trainer.step()
                 events.append(sum(reference() is not None for reference in references))
 
     ScriptedClient({}).run_script(run_script)
-    assert (events, len(references)) == (["closed", 1] * 2, 4)
+    assert (events, len(references)) == (["closed", 0] * 2, 4)
 
 
 def test_batch_that_holds_a_resource_is_not_read_ahead(tmp_path):

@@ -156,7 +156,7 @@ def test_unseeded_augmentation_of_a_map_style_dataset_is_accepted(faults):
 @pytest.mark.parametrize("fault", ["preemption", "rollback"])
 def test_function_that_reads_an_iterator_is_refused_at_a_restore(fault):
     def train_function(build_function):
-        client = ScriptedClient({3: fault})
+        client = ScriptedClient({2: "checkpoint", 3: fault})
         client.get_partition = lambda step: 0
         return train_samples(client, build_function, stop_step=5, epoch_count=None)
 

@@ -1,4 +1,4 @@
-"""A restore keeps the aliases of a script's variables, and runs its one-time branches again."""
+"""A restore keeps the aliases of a script's variables, and the effects of its one-time branches."""
 
 import pytest
 
@@ -70,7 +70,7 @@ with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
 """
 
 
-def test_resume_runs_a_branch_that_a_set_guards(jobs):
+def test_resume_keeps_a_hook_that_a_set_guards(jobs):
     assert_resume_equals_pytorch(jobs, SET_OF_STAGES, [10])
 
 
@@ -115,7 +115,7 @@ def test_restore_keeps_the_aliases_that_an_epoch_builds(tmp_path, parts):
             assert train_script(tmp_path, script, faults) == expected, faults
 
 
-def test_alias_that_a_step_assigns_is_named_if_a_restore_separates_it(tmp_path):
+def test_alias_that_a_step_assigns_is_restored(tmp_path):
     body = """
 if trainer.step_index % 5 == 0:
     total = average[trainer.step_index % 3]
@@ -125,8 +125,7 @@ total += 0.5
     (path := tmp_path / "train.py").write_text(create_script(body))
     expected = train_with_warnings(path, {})
     assert train_with_warnings(path, {10: "step_count"}) == expected
-    _, [warning] = train_with_warnings(path, {8: "step_count"})
-    assert "memory of total and average was separate instead of shared" in warning
+    assert train_with_warnings(path, {8: "step_count"}) == expected
 
 
 ONE_TIME_BRANCH = """
@@ -156,7 +155,7 @@ SETTING = "vars(criterion).update(delta=0.1)"
     ],
     ids=["set", "names", "flags", "tuple", "float", "integers"],
 )
-def test_resume_runs_a_one_time_branch_again(tmp_path, parts):
+def test_resume_keeps_the_effect_of_a_one_time_branch(tmp_path, parts):
     script = "criterion = torch.nn.HuberLoss()" + ONE_TIME_BRANCH.format(*parts)
     assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})
 
@@ -178,7 +177,7 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
 
 
 @pytest.mark.parametrize("parts", [("False", "stage = True"), ("0", "stage += 1")])
-def test_resume_calls_a_method_of_a_one_time_branch_again(tmp_path, parts):
+def test_resume_keeps_the_module_that_a_one_time_branch_adds(tmp_path, parts):
     script = METHOD_IN_BRANCH.format(*parts)
     assert train_script(tmp_path, script, {5: "step_count"}) == train_script(tmp_path, script, {})
 
@@ -194,7 +193,7 @@ ONE_TIME_EDITS = {
 
 
 @pytest.mark.parametrize("case", ONE_TIME_EDITS)
-def test_one_time_branch_that_changes_the_rate_twice_is_named(tmp_path, case):
+def test_one_time_branch_changes_the_rate_once(tmp_path, case):
     body = """
 if batch > 1 and not count:
     count = True
@@ -203,8 +202,4 @@ if batch > 1 and not count:
 trainer.minimize_loss(model(batch))
 """
     (path := tmp_path / "train.py").write_text(create_script(body.format(*ONE_TIME_EDITS[case])))
-    steps, warnings = train_with_warnings(path, {3: "step_count"})
-    assert (steps != train_with_warnings(path, {})[0]) == (case == "repeated")
-    assert ["count was 0 instead of True" in item for item in warnings] == [True] * (
-        case == "repeated"
-    )
+    assert train_with_warnings(path, {3: "step_count"}) == (train_with_warnings(path, {})[0], [])

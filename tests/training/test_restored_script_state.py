@@ -66,7 +66,9 @@ def test_resume_continues_and_names_an_oversized_result_that_the_script_reads(jo
     run_until_interruption(jobs, job_file, STOP_SIGNAL)
     job = jobs.run_job(job_file)
     assert_equals_pytorch(jobs, job, script)
-    assert any("logits after" in problem for problem in job.get_report()["verdict"]["problems"])
+    assert any(
+        "logits was too large" in problem for problem in job.get_report()["verdict"]["problems"]
+    )
 
 
 RESULT_IN_VARIABLE = """

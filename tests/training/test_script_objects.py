@@ -140,7 +140,7 @@ SOURCE = "trainer.iterate_batches(batches)"
 CYCLE = "other = itertools.cycle(range(100))"
 ZIP = {"target": "batch, index", "source": f"zip({SOURCE}, other)", "body": "batch = batch + index"}
 ANNEALER = "item = library.Annealer()"
-LOST_STATES = {
+CARRIED_STATES = {
     "model.0.count": {"layer": "library.Warmup()"},
     "model.0.mean": {"layer": "library.Centering(False)"},
     "item.count": {"setup": ANNEALER, "body": "item.advance(); batch = batch * item.get_weight()"},
@@ -232,7 +232,10 @@ RESTORED_STATES = [
     },
     {"setup": "teacher = nn.Linear(1, 1)", "loss": "model(teacher(batch).detach())"},
     {"setup": "wrapper = nn.Sequential(model)", "loss": "wrapper(batch)"},
-    {"setup": CYCLE, "body": "trainer.log_metrics(dict(index=next(other)))"},
+    {
+        "setup": f"{CYCLE}; ltps.torch.mark_transient(other)",
+        "body": "trainer.log_metrics(dict(index=next(other)))",
+    },
     {"setup": "cache = {}", "body": "cache[batch.item()] = batch; batch = cache[batch.item()]"},
     {"prologue": CYCLE, **ZIP},
     {"prologue": f"iterator = {SOURCE}", "source": "iter(lambda: next(iterator, None), None)"},
@@ -256,19 +259,17 @@ def write_script(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize("case", LOST_STATES)
+@pytest.mark.parametrize("case", CARRIED_STATES)
 def test_state_that_changes_the_training_is_restored_or_named(write_script, case, faults):
-    path = write_script(**LOST_STATES[case])
+    path = write_script(**CARRIED_STATES[case])
     expected_steps, warnings = train_script(path, {})
     assert warnings == []
-    is_plain = case not in ("teacher", "other")
-    if is_plain:
-        assert train_script(path, faults) == (expected_steps, [])
-        if faults != {8: "step_count"}:
-            return
-    steps, [warning] = train_script(path, faults, is_edited=is_plain)
-    assert steps != expected_steps
-    assert f"{case.split()[0]} was " in warning
+    steps, warnings = train_script(path, faults, is_edited=faults == {8: "step_count"})
+    if case == "other":
+        assert steps != expected_steps
+        assert ["the script's other could not be saved" in item for item in warnings] == [True]
+    else:
+        assert (steps, warnings) == (expected_steps, [])
 
 
 @pytest.mark.parametrize("faults", FAULTS)
@@ -283,7 +284,9 @@ def test_zip_advances_an_iterator_only_within_the_first_epoch(write_script, step
     path = write_script(setup=CYCLE, **ZIP)
     steps, warnings = train_script(path, {step: "preemption"})
     assert (steps == train_script(path, {})[0]) == is_restored
-    assert ["the script's other was " in item for item in warnings] == [True] * (not is_restored)
+    assert ["the script's other could not" in item for item in warnings] == [True] * (
+        not is_restored
+    )
 
 
 def test_setting_of_an_edited_script_replaces_the_saved_one(write_script, monkeypatch):
@@ -322,4 +325,4 @@ def test_for_loop_around_next_is_named_and_a_while_loop_is_restored(tmp_path, fa
     (path := tmp_path / "for.py").write_text(MANUAL_LOOP.format("for step in range(16):"))
     assert train_script(path, {}) == expected
     _, [warning] = train_script(path, faults)
-    assert "the script's loop variable step was " in warning
+    assert "the script's loop variable step counts from " in warning

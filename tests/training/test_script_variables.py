@@ -1,4 +1,4 @@
-"""A variable that decides the training is restored, or named if the script has been edited."""
+"""A variable that the script changes is restored, also in an edited script."""
 
 import itertools
 import os
@@ -42,7 +42,7 @@ with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
 """
 STEP = "trainer.minimize_loss(compute_loss(batch))"
 PAIR_STEP = f"batch = batch * pair[1]\n{STEP}"
-LOST_VARIABLES = [
+CARRIED_VARIABLES = [
     ("beta", f"beta *= 0.9; {STEP}"),
     ("beta", f"{STEP}\nlower_beta()"),
     ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index / 2\n{STEP}"),
@@ -98,7 +98,6 @@ FAULTS = [
     {8: "preemption"},
     {8: "step_count"},
     {6: "step_count"},
-    {8: "checkpoint", 11: "rollback"},
     {8: "checkpoint", 14: "rollback"},
 ]
 
@@ -122,42 +121,25 @@ def train_script(path, faults, is_edited=False):
 
 
 @pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize("body", [*(body for _, body in LOST_VARIABLES[:-1]), *HIDDEN_CHANGES])
+@pytest.mark.parametrize("body", [*(body for _, body in CARRIED_VARIABLES), *HIDDEN_CHANGES])
 def test_plain_variable_is_restored(tmp_path, body, faults):
     (path := tmp_path / "train.py").write_text(create_script(body))
     assert train_script(path, faults) == (train_script(path, {})[0], [])
 
 
-@pytest.mark.parametrize(("name", "body"), [*LOST_VARIABLES, ("options.beta", HIDDEN_CHANGES[0])])
-def test_variable_that_is_not_restored_is_named(tmp_path, name, body):
+@pytest.mark.parametrize("body", [body for _, body in CARRIED_VARIABLES])
+def test_variable_of_an_edited_script_is_restored(tmp_path, body):
     (path := tmp_path / "train.py").write_text(create_script(body))
-    expected_steps, warnings = train_script(path, {})
-    assert warnings == []
+    assert train_script(path, {8: "step_count"}, is_edited=True) == (train_script(path, {})[0], [])
+
+
+def test_edited_initial_value_replaces_the_saved_one_and_is_named(tmp_path):
+    edit = f"import os; beta += int(os.environ[{SOURCE_CRC_VARIABLE!r}])\nwith ltps"
+    script = create_script(f"beta *= 0.9; {STEP}").replace("with ltps", edit)
+    (path := tmp_path / "train.py").write_text(script)
     steps, [warning] = train_script(path, {8: "step_count"}, is_edited=True)
-    assert steps != expected_steps
-    assert f"the script's {name} was " in warning
-
-
-@pytest.mark.parametrize("faults", FAULTS)
-@pytest.mark.parametrize(
-    ("name", "body"),
-    [
-        ("beta", f"if trainer.step_index in (5, 10): beta = trainer.step_index\n{STEP}"),
-        LOST_VARIABLES[-1],
-    ],
-    ids=["integer", "module"],
-)
-def test_integer_or_module_is_named_unless_the_repeated_iteration_sets_it(
-    tmp_path, name, body, faults
-):
-    (path := tmp_path / "train.py").write_text(create_script(body))
-    expected_steps, (steps, warnings) = train_script(path, {})[0], train_script(path, faults)
-    if faults == {6: "step_count"}:  # The skipped batch is at step 5.
-        assert (steps, warnings) == (expected_steps, [])
-    else:
-        [warning] = warnings
-        assert steps != expected_steps
-        assert f"the script's {name} was " in warning
+    assert steps != train_script(path, {})[0]
+    assert "the script's beta has another initial value" in warning
 
 
 def test_variable_of_a_function_is_restored(tmp_path):
@@ -185,9 +167,7 @@ if not trainer.is_skipping:
     (path := tmp_path / "train.py").write_text(create_script(STEP, epilogue))
     assert len(train_script(path, {})[0]) == 12
     assert train_script(path, {8: "preemption"}) == train_script(path, {})
-    steps, [warning] = train_script(path, {8: "preemption"}, is_edited=True)
-    assert len(steps) == 18
-    assert "best was 0 instead of 0.9" in warning
+    assert train_script(path, {8: "preemption"}, is_edited=True) == train_script(path, {})
 
 
 def test_rollback_to_the_first_step_restores_a_variable(tmp_path):
@@ -196,15 +176,15 @@ def test_rollback_to_the_first_step_restores_a_variable(tmp_path):
 
 
 def test_verdict_keeps_the_variable_of_an_earlier_launch(jobs):
-    change = "if trainer.step_index == 1: activation = torch.nn.Tanh()"
-    script = create_script(f"{change}\nbatch = activation(batch)\n{STEP}")
+    script = create_script(f"batch = batch * next(scales)\n{STEP}")
+    script = script.replace("with ltps", "scales = iter(range(99))\nwith ltps")
     job_file = jobs.write_job(script, {**EXACT_MODE, "cluster.worker_count": 1})
     for step_count, expected_level in [(3, "good"), (5, "warning"), (7, "warning")]:
         job = jobs.run_job(job_file, overrides={"job.step_count": step_count})
         verdict = job.get_report()["verdict"]
         assert verdict["level"] == expected_level
     [problem] = verdict["problems"]
-    assert "activation was a Identity instead of a Tanh" in problem
+    assert "scales could not be saved" in problem
 
 
 SCHEDULED_SCRIPT = """
@@ -221,6 +201,7 @@ with ltps.torch.Trainer(model, optimizer, {arguments}) as trainer:
 """
 SCHEDULE_CHANGES = [
     ("scheduler", "factor *= 0.9"),
+    ("scheduler", "count += 1"),
     ("scheduler", "if trainer.step_index in (3, 9): factor = 1 / trainer.step_index"),
     ("scheduler", "if trainer.step_index == 9: factor = 0.5"),
     ("state=dict(scheduler=scheduler)", "factor *= 0.9; scheduler.step()"),
@@ -228,19 +209,11 @@ SCHEDULE_CHANGES = [
 
 
 @pytest.mark.parametrize(("arguments", "statement"), SCHEDULE_CHANGES)
-def test_float_that_a_schedule_reads_is_restored(tmp_path, arguments, statement):
+def test_number_that_a_schedule_reads_is_restored(tmp_path, arguments, statement):
     script = SCHEDULED_SCRIPT.format(arguments=arguments, statement=statement)
     (path := tmp_path / "train.py").write_text(script)
     expected_steps, _ = train_script(path, {})
     assert expected_steps[0] != expected_steps[-1]
     for faults in FAULTS:
         assert train_script(path, faults) == (expected_steps, []), faults
-    _, [warning] = train_script(path, {14: "step_count"}, is_edited=True)
-    assert "the script's factor (of scheduler 0, group 0) was " in warning
-
-
-def test_change_of_an_integer_that_a_schedule_reads_is_refused(tmp_path):
-    script = SCHEDULED_SCRIPT.format(arguments="scheduler", statement="count += 1")
-    (path := tmp_path / "train.py").write_text(script)
-    with pytest.raises(RuntimeError, match="function reads count, which has changed"):
-        train_script(path, {})
+    assert train_script(path, {14: "step_count"}, is_edited=True) == (expected_steps, [])

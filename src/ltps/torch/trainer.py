@@ -206,7 +206,7 @@ class Trainer:
 
     def __enter__(self) -> Self:
         self._steps.is_entered = True
-        self._steps.state.variables.outermost_code = sys._getframe(1).f_code
+        self._steps.state.variables.enter_block(sys._getframe(1))
         self._join_job()
         return self
 
@@ -433,7 +433,7 @@ class Trainer:
         self._audit.check_registration()
         update_dense_values(self._model, self._spec, self._initial_values)
         layout = self._client.declare_model(
-            self._spec, self._initial_values, self._data_scope, self._steps.state.take_snapshot()()
+            self._spec, self._initial_values, self._data_scope, self._steps.state.copy_state()
         )
         self._initial_values = {}
         self._replica.bind_snapshot(layout, self._client.get_dense())

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import zlib
 from collections.abc import Generator, Iterable, Iterator
 from typing import Any
 
@@ -43,9 +42,6 @@ class TrainingLoop:
         self._replica = replica
         self._schedule = schedule
         self._prefetcher = prefetcher
-        self._initial_buffers: set[bytes] = set()
-        self._initial_crcs: tuple[int, int] | None = None
-        """Of `state` and of the dense parameters, if the script has joined the job at step 0."""
         self._empty_loop_counter = itertools.count(1)
         self._owes_last_iteration = False
         self._finished_loop_count = 0
@@ -55,11 +51,7 @@ class TrainingLoop:
         start = self._steps.begin_step()
         self._steps.step_index = start.step if start and not self._state.replay.is_enabled else 0
         states = start.restored_states if start else self._client.get_restored_states()
-        self._initial_buffers = {state.buffers for state in states.values() if not state.step}
         self._state.restore_buffers(states)
-        if start and not start.step and self._local_state.has_values():
-            state_data = self._local_state.copy_user_values()()[0]
-            self._initial_crcs = zlib.crc32(state_data), zlib.crc32(self._client.get_dense().data)
 
     def _open_source(self, source: Any, epoch_count: float | None) -> BatchSource:
         steps = self._steps
@@ -78,7 +70,8 @@ class TrainingLoop:
         steps.is_last_loop = not (is_iterable and epoch_count is None and steps.is_entered)
         steps.awaits_all_workers = not (steps.start and steps.start.is_rejoining)
         if not is_iterable:
-            state.source = FunctionSource(source, self._client, steps.worker_index)
+            load_batch = state.variables.observe_read()(source)
+            state.source = FunctionSource(load_batch, self._client, steps.worker_index)
             return state.source
         if not isinstance(state.source, LoaderSource):
             state.source = LoaderSource(
@@ -105,7 +98,7 @@ class TrainingLoop:
         if state.counters:
             state.counters.is_replaced = True
         state.counters = counters
-        state.variables.begin_loop()
+        state.variables.begin_loop(source)
         state.replay.begin_loop(may_be_skipped=state.is_skipping or not state.generation)
         if not steps.is_finished:
             if not self._is_loop_skipped():
@@ -120,6 +113,7 @@ class TrainingLoop:
         finally:
             if state.counters is counters and isinstance(batches, LoaderSource):
                 self._close_loop(batches)
+                state.variables.load_due_record()  # A `break` may have left a skipped batch.
         if steps.is_finished and not (state.generation or steps.is_last_loop):
             yield from self._skip_finished_loop(source)
 
@@ -148,7 +142,7 @@ class TrainingLoop:
         if not (
             self._final_state and (is_logged or len(state.replay.log) == MAX_LOGGED_LOOP_COUNT)
         ):
-            self._final_state = state.take_snapshot()()
+            self._final_state = state.copy_state()
         self._finished_loop_count += 1
         state.is_skipping = True
         try:
@@ -156,6 +150,7 @@ class TrainingLoop:
         finally:
             self._local_state.restore_state(self._final_state)
             self._replica.reset_step()
+            state.variables.load_due_record()
             state.is_skipping = False  # The script's final code has yet to take effect.
 
     def _is_loop_skipped(self) -> bool:
@@ -226,7 +221,7 @@ class TrainingLoop:
                     yield from self._repeat_iteration(next_step)
                 self._state.end_skipping()
             elif start is None:
-                self._state.variables.observe_values()
+                self._state.variables.observe_values(is_thorough=True)
                 if steps.is_last_loop and steps.data_end is DataEnd.CERTAIN:
                     self._client.set_loop_progress(None)
                 steps.finish_steps()
@@ -251,7 +246,6 @@ class TrainingLoop:
                     self._client.set_loop_progress(None)
                     steps.leave_steps()
                 else:
-                    self._state.variables.observe_values(is_loop_end=True)
                     steps.offer_state()
                     return
             elif batch := batches.take_batch(steps.step_index):
@@ -294,6 +288,7 @@ class TrainingLoop:
         elif source.is_loop_open:
             state, is_skipped = self._state, source.is_loop_skipped
             if steps.is_step_open:
+                state.variables.observe_values()
                 steps.loop_end_state = state.take_snapshot()
             source.close_loop()
             if is_skipped:
@@ -304,28 +299,12 @@ class TrainingLoop:
                 self._client.set_loop_progress(steps.get_loop_progress(), state.idle_step_count)
 
     def _restore_generation(self, start: StepStart) -> None:
-        counters = self._state.counters
-        is_counted = counters and counters.count and counters.is_single_loop
-        if counters and is_counted and (counters.ended_counts or counters.has_wrappers()):
-            self._client.restart_script()  # The loop's count cannot be rewound.
-        if self._state.generation and self._must_repeat_setup(start):
-            self._client.restart_script()
+        """Only a stateless loop, which has nothing to restore, continues in its process."""
+        if self._state.generation:
+            self._state.variables.observe_values()
+            if self._steps.is_sequential or self._steps.has_carried_state():
+                self._client.restart_script()
         self._steps.begin_generation(start)
-
-    def _must_repeat_setup(self, start: StepStart) -> bool:
-        """Return whether a restarted worker's code before its loop concerns this worker too."""
-        buffers = {state.buffers for state in start.restored_states.values()}
-        has_new_buffers = not start.step and not buffers <= self._initial_buffers
-        has_new_values = has_new_buffers or (not start.step and self._has_outdated_state())
-        return self._steps.has_averaged_before_loop or has_new_values
-
-    def _has_outdated_state(self) -> bool:
-        """Return whether the code before the loop has set `state` under other initial weights."""
-        if not (self._initial_crcs and (initial := self._state.initial_state)):
-            return False
-        state_crc, dense_crc = self._initial_crcs
-        is_changed = zlib.crc32(decode_value(initial.trainer_state)["state"]) != state_crc
-        return is_changed and zlib.crc32(self._client.get_dense().data) != dense_crc
 
 
 def _is_mid_iteration(state: WorkerState) -> bool:

@@ -47,7 +47,6 @@ class WorkerSteps:
         self.is_finished = False
         self.is_entered = False
         """Whether the script is in the Trainer's `with` block."""
-        self.has_averaged_before_loop = False
         self.has_placeholder_rows = False
         """Whether a lookup of the open step has returned zeros, on which the script may fail."""
         self.norm_limit: tuple[float, float] | None = None
@@ -63,7 +62,7 @@ class WorkerSteps:
         self.start: StepStart | None = None
         """The step that the parameters are for; None once no step is left."""
         self._pending_states: list[WorkerState] = []
-        self._is_sequential = False
+        self.is_sequential = False
         self._step_random_states: States = {}
         """Of a stateless loop, from the start of a step until it loads the next batch."""
         self._offered_state: Callable[[], WorkerState] | None = None
@@ -87,25 +86,27 @@ class WorkerSteps:
 
     def require_sequential_steps(self, step: int) -> None:
         """Make every worker run each iteration from `step` on, by a rollback if one has not."""
-        if not (self._is_sequential or self.is_finished):
+        if not (self.is_sequential or self.is_finished):
             if not self._client.require_sequential_steps(step):
                 self.begin_step()
                 self._client.restart_script()
-            self._is_sequential = True
+            self.is_sequential = True
+
+    def has_carried_state(self) -> bool:
+        """Return whether a loop that has been stateless so far now depends on its earlier steps."""
+        counters, random_states = self.state.counters, self._step_random_states
+        return (
+            self._schedule.has_edits()
+            or self.state.variables.has_carried_change
+            or bool(random_states and random_states != GeneratorSet().get_states())
+            or not (counters and counters.is_single_loop)
+        )
 
     def _check_carried_state(self) -> None:
-        """Call this before a gradient or a state leaves a loop that has been stateless so far."""
-        record, counters = self.state.variables.record, self.state.counters
-        random_states, self._step_random_states = self._step_random_states, {}
-        if not self._is_sequential and (
-            self._schedule.has_edits()
-            or record.values
-            or record.settings
-            or record.has_generators()
-            or (random_states and random_states != GeneratorSet().get_states())
-            or not (counters and counters.is_single_loop)
-        ):
+        """Call this before a gradient or a state leaves the worker."""
+        if not self.is_sequential and self.has_carried_state():
             self.require_sequential_steps(self.step_index)
+        self._step_random_states = {}
 
     def store_renormalized_rows(self, is_gradient_final: bool = False) -> None:
         """As in PyTorch, a lookup with `max_norm` changes its rows also without a gradient."""
@@ -317,20 +318,21 @@ class WorkerSteps:
     def open_step(self, start: StepStart, source: BatchSource) -> None:
         """Enter `start.step`, once the script has run all of its previous iteration."""
         self.step_index = start.step
+        self.state.variables.load_due_record()
         self._schedule.seek_step(start.step)
         self._prefetcher.request_rows(source, start.step)
-        self.offer_state()
+        self.offer_state(is_thorough=start.needs_state)
         if start.needs_state:
             earlier = self._offered_state if self._must_repeat_lookups() else None
             encode = self.state.advance_snapshot(earlier) if earlier else self.state.take_snapshot()
             self._pending_states.append(encode())
             self._schedule.save_snapshot()
         self.is_step_open, self.data_end, self._may_repeat_last_step = True, None, False
-        self._step_random_states = {} if self._is_sequential else GeneratorSet().get_states()
+        self._step_random_states = {} if self.is_sequential else GeneratorSet().get_states()
 
-    def offer_state(self, is_mid_iteration: bool = False) -> None:
+    def offer_state(self, is_mid_iteration: bool = False, is_thorough: bool = False) -> None:
         state = self.state
-        state.variables.observe_values()
+        state.variables.observe_values(is_thorough)
         self._check_carried_state()
         if not state.is_skipping and (is_mid_iteration or not self._must_repeat_lookups()):
             self._offered_generation, self._has_renormalized_rows = state.generation, False

@@ -8,7 +8,6 @@ options that the script itself has changed since the start of its first loop.
 
 import contextlib
 import copy
-import functools
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
@@ -26,11 +25,6 @@ from ltps.torch.model.script_optimizers import (
     RemoteOptimizer,
     check_optimizer,
     find_other_instances,
-)
-from ltps.torch.restore.schedule_variables import (
-    Variables,
-    find_lost_change,
-    read_schedule_variables,
 )
 from ltps.torch.restore.serialization import decode_value, encode_value
 
@@ -76,7 +70,6 @@ class Schedule:
             if isinstance(item, LRScheduler) and item not in schedulers
         ]
         self.saved_objects = saved_objects
-        self._variables: Variables = {}
         self._parameter_names = parameter_names or {}
         self._emit_notice = emit_notice
         for optimizer in optimizers:
@@ -101,7 +94,7 @@ class Schedule:
             for name in ("base_lrs", "max_lrs")
             if name in vars(member)
         ]
-        self._is_advancing = False
+        self._is_advancing = self._has_warned = False
         self._table_names: dict[int, str] = {}
         """By group index: one of the group's tables."""
         self._remote_optimizers: list[RemoteOptimizer] = []
@@ -109,8 +102,6 @@ class Schedule:
         self._has_begun_loop = False
         self._edited_keys: set[tuple[int, str]] = set()
         """The group index and the option of each edit."""
-        self.edit_count = 0
-        """How often the script has been seen to change an option."""
         self._is_replaying_edits = False
         """After loading a checkpoint of release 0.2 or earlier: skipped epochs repeat the edits."""
         self._has_provisional_rates = False
@@ -163,7 +154,6 @@ class Schedule:
         self._check_unmodified()
         self._record_initial_options()
         self._check_schedulers()
-        self._variables = self._read_variables()
         # Unlike other schedulers, it leaves no mark on its optimizer.
         for scheduler in find_other_instances(ReduceLROnPlateau, self._script_schedulers):
             if scheduler.optimizer in self.optimizers:
@@ -207,7 +197,6 @@ class Schedule:
         self._is_replaying_edits = False
         self._record_edits()
         self._check_scheduler_attributes()
-        self._check_variables()
         if step < self._step and self.schedulers:
             self._load_snapshot(step)
         elif step == self._step and self._has_provisional_rates:
@@ -223,7 +212,9 @@ class Schedule:
             if option in groups[index]
         }
         self._load_snapshot(step)
+        has_warned, self._has_warned = self._has_warned, True  # The earlier rates were others.
         self._advance_schedulers(step)
+        self._has_warned = has_warned
         for (index, option), value in edits.items():
             groups[index][option] = value
         self._edited_keys = set(edits)
@@ -317,7 +308,7 @@ class Schedule:
         for index, (old, new) in enumerate(zip(self._options, options, strict=True)):
             changed = (name for name in new if name not in old or new[name] != old[name])
             self._edited_keys.update((index, name) for name in changed)
-        self._options, self.edit_count = options, self.edit_count + 1
+        self._options = options
 
     def _advance_schedulers(self, step: int) -> None:
         for current_step in range(self._step, step) if self.schedulers else ():
@@ -366,30 +357,26 @@ class Schedule:
                 f"remove scheduler.step() and changes to its attributes. {_SCHEDULER_ADVICE}"
             )
 
-    def list_variables(self) -> dict[str, tuple[float, Callable[[float], None]]]:
-        """Return the value and the setter of each one of a schedule that a restore must set."""
-        return {
-            key: (float(value), functools.partial(self._set_variable, assign))
-            for key, (_, value, assign) in (self._variables and self._read_variables()).items()
-            if assign and value is not None and not isinstance(value, bool)
-        }
-
-    def _set_variable(self, assign: Callable[[float], None], value: float) -> None:
-        assign(value)
-        self._record_edits()
-        self._recompute_rates()
-
-    def _read_variables(self) -> Variables:
+    def list_objects(self) -> list[object]:
+        """Return the optimizers, groups and schedulers, which no snapshot of variables holds."""
         schedulers = (*self.schedulers, *self._script_schedulers)
         members = [member for item in schedulers for member in _list_members(item)]
-        return read_schedule_variables(members, schedulers, self.saved_objects)
+        return [*self.optimizers, *(group for _, group in self._groups), *members]
 
-    def _check_variables(self) -> None:
-        if self._variables and (name := find_lost_change(self._variables, self._read_variables())):
-            raise RuntimeError(
-                f"a scheduler's function reads {name}, which has changed, but no checkpoint "
-                'would restore it; make it an entry of `state`, or change group["lr"]'
-            )
+    def get_rates(self) -> tuple[int, list[float]]:
+        return self._step, [float(group["lr"]) for _, group in self._groups]
+
+    def restore_rates(self, saved: tuple[int, list[float]] | None) -> None:
+        """A scheduler's function may read variables, which were others while it was recomputed."""
+        members = [member for item in self.schedulers for member in _list_members(item)]
+        if not any(hasattr(member, "lr_lambdas") for member in members):
+            return
+        self._record_edits()
+        if saved is None:
+            self._recompute_rates()
+        for (_, group), rate in zip(self._groups, saved[1] if saved else (), strict=False):
+            group["lr"] = rate
+        self._options = self._read_options()
 
     def _check_unmodified(self) -> None:
         for optimizer in self._remote_optimizers:

@@ -1,15 +1,14 @@
 """The state that a worker adds to a checkpoint: buffers, hyperparameter edits and `state`."""
 
 import contextlib
-import dataclasses
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, Protocol, runtime_checkable
 
 import safetensors.torch
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_leaves
 
 from ltps.checkpoint.parts import list_changed_buffers
 from ltps.exchange.assignment import WorkerState
@@ -53,7 +52,7 @@ class LocalState:
     def __init__(
         self, model: nn.Module, spec: ModelSpec, user_state: UserState | None, schedule: Schedule
     ) -> None:
-        self._has_user_state = user_state is not None
+        self.has_user_state = user_state is not None
         user_state = {} if user_state is None else user_state
         if not isinstance(user_state, Stateful | MutableMapping):
             raise TypeError(
@@ -109,32 +108,32 @@ class LocalState:
     def get_schedule(self) -> Schedule:
         return self._schedule
 
-    def list_restored_objects(self) -> list[object]:
-        """Return those whose members `restore_state` sets."""
-        groups = [group for item in self._schedule.optimizers for group in item.param_groups]
-        return [*self._schedule.saved_objects, *groups]
+    def list_entry_ids(self) -> set[int]:
+        entries = () if isinstance(self._user_state, Stateful) else self._user_state.values()
+        return {id(self._user_state), *map(id, entries)}
 
-    def get_local_parameters(self) -> dict[str, Tensor]:
-        """Return those of the optimizers in `state` that the script steps itself, by path."""
-        entries = {} if isinstance(self._user_state, Stateful) else self._user_state
-        return {
-            f"state[{name!r}].param_groups[{group_index}]['params'][{index}]": parameter
-            for name, value in entries.items()
-            if isinstance(value, Optimizer) and id(value) not in self._managed_ids
-            for group_index, group in enumerate(getattr(value, "param_groups", ()))
-            for index, parameter in enumerate(group["params"])
-        }
+    def list_addresses(self) -> set[int]:
+        """Return those of the storages of parameters, buffers and each entry's `state_dict`."""
+        values = self._get_user_values()
+        if not isinstance(self._user_state, Stateful):
+            values = [values.get(name) for name in self._list_object_names()]
+        leaves = tree_leaves((list(self.model.state_dict(keep_vars=True).values()), values))
+        tensors = (item for item in leaves if type(item) in (Tensor, nn.Parameter))
+        return {item.untyped_storage().data_ptr() for item in tensors if not item.is_sparse} - {0}
 
     def has_values(self) -> bool:
         """Return whether the script has `state` or buffers, which any iteration may change."""
-        return self._has_user_state or bool(self._optional_buffers or self._get_buffers())
+        return self.has_user_state or bool(self._optional_buffers or self._get_buffers())
 
     def take_snapshot(
-        self, step: int, trainer_values: Any, encode_earlier: Callable[[], Any] | None = None
+        self,
+        step: int,
+        get_trainer_values: Callable[[int], dict[str, Any]],
+        encode_earlier: Callable[[], Any] | None = None,
     ) -> Callable[[], WorkerState]:
         """Copy the state, and return a function that encodes the copy on any thread.
 
-        `trainer_values` is an immutable dataclass instance. `encode_earlier` is an earlier result
+        `get_trainer_values` gets the bytes that are left. `encode_earlier` is an earlier result
         of `copy_user_values`, which `restore_state` returns as "earlier_state" if it has fit.
         """
         self.restore_own_buffers()
@@ -148,16 +147,19 @@ class LocalState:
         def encode_state() -> WorkerState:
             values: dict[str, Any] = {
                 "non_persistent_buffers": non_persistent,
-                "trainer": dataclasses.asdict(trainer_values),
                 "state": encode_user_values(),
                 "hyperparameters": edits,
                 "object_names": object_names,
             }
             data = encode_tensors(buffers)
+            earlier = encode_earlier and encode_earlier()
+            earlier = earlier if earlier and earlier[0] != values["state"] else None
+            byte_count = len(data) + len(values["state"]) + (len(earlier[0]) if earlier else 0)
+            values["trainer"] = get_trainer_values(MAX_STATE_BYTES - byte_count)
             if is_initial:  # It is encoded at once.
                 byte_count = len(data) + len(encode_value(values, "checkpoint"))
                 self._non_persistent.add_entries(values, MAX_STATE_BYTES - (1 << 16) - byte_count)
-            if encode_earlier and (earlier := encode_earlier())[0] != values["state"]:
+            if earlier:
                 byte_count = len(data) + len(encode_value(values, "checkpoint")) + len(earlier[0])
                 if byte_count < MAX_STATE_BYTES - (1 << 16):
                     values["trainer"]["earlier_state"] = earlier

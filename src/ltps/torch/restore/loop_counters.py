@@ -7,6 +7,7 @@ an `enumerate` outside those is raised in place.
 """
 
 import ctypes
+import dis
 import gc
 import inspect
 import itertools
@@ -17,7 +18,6 @@ from types import FrameType
 from typing import Any, TypeVar
 
 from ltps.torch.restore.random_state import GeneratorSet, States
-from ltps.torch.restore.script_slice import is_in_loop_without_yield
 
 T = TypeVar("T")
 EndedCounts = tuple[tuple[int, int, int], ...]
@@ -216,14 +216,26 @@ def _find_all_wrappers(iterators: list[Any]) -> list[Any]:
 
 def _generate_consuming_frames() -> Iterator[FrameType]:
     """Yield those of the iterators that pass the next batch on, and then that of its loop."""
-    for frame, line in traceback.walk_stack(inspect.currentframe()):
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
         if frame.f_globals is globals():
             continue
         yield frame
         code = frame.f_code
         is_iterator = code.co_flags & inspect.CO_GENERATOR or code.co_name == "__next__"
-        if not is_iterator or is_in_loop_without_yield(code.co_filename, line):
+        if not is_iterator or _is_training_in_loop(frame):
             return
+
+
+def _is_training_in_loop(frame: FrameType) -> bool:
+    """Return whether a generator is at a `for` loop that trains on its items, and yields none."""
+    instructions = [
+        item for item in dis.get_instructions(frame.f_code) if item.offset >= frame.f_lasti
+    ]
+    if not instructions or instructions[0].opname != "FOR_ITER":
+        return False
+    body = [item for item in instructions if item.offset < instructions[0].argval]
+    has_step = any(item.argval in ("step", "minimize_loss") for item in body)
+    return has_step and all(item.opname != "YIELD_VALUE" for item in body)
 
 
 def _list_generator_frames() -> list[FrameType]:

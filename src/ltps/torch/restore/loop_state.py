@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import functools
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -19,23 +18,24 @@ from ltps.torch.data.function_replay import BatchLog, BatchRecord
 from ltps.torch.data.loader_position import Position, parse_position
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import DivergenceMonitor
-from ltps.torch.restore.iteration_results import IterationResults, SavedResults
-from ltps.torch.restore.local_state import MAX_STATE_BYTES, LocalState
+from ltps.torch.restore.local_state import LocalState
 from ltps.torch.restore.loop_counters import END_OF_COUNT, EndedCounts, LoopCounters
 from ltps.torch.restore.loop_replay import LoopLog, LoopReplay, Means
 from ltps.torch.restore.random_state import GeneratorSet, States
 from ltps.torch.restore.script_variables import VariableMonitor, VariableRecord
-from ltps.torch.restore.serialization import decode_value, encode_value
+from ltps.torch.restore.serialization import decode_value
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
 
 _MAX_REPETITION_FACTOR = 8
 """A script that accumulates by size may need more copies of the last batch than its step had."""
-_MAX_RESULT_BYTES = 256 << 20
-"""Of all workers' IterationResults, if the script has `state` or variables for them to reach."""
-_MIN_RESULT_BYTES = 64 << 10
-_RESULT_MARGIN_BYTES = 1 << 20
-_EMPTY_STATE = encode_value({}, "state")
+_MAX_TEMPORARY_BYTES = 256 << 20
+"""Of all workers' arrays from the latest step, if the script has anything for them to reach."""
+_MIN_TEMPORARY_BYTES = 64 << 10
+MAX_RECORD_BYTES = 64 << 10
+_MAX_RECORD_TEMPORARY_BYTES = 16 << 10
+_MARGIN_BYTES = 4 << 20
+"""Of a worker's state, this much is left for all but the arrays."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -63,7 +63,6 @@ class _TrainerValues:
     """Whether the script has yet to run the code that follows `trainer.step()`."""
     batch_record: BatchRecord | None
     batch_log: BatchLog | None
-    variable_record: VariableRecord
     loop_log: LoopLog
     idle_step_count: int
     later_means: list[Means]
@@ -82,9 +81,9 @@ class LoopState:
         self.source: FunctionSource | LoaderSource | None = None
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
-        local_state.input_crc = compute_input_crc(client.config)
+        self._input_crc = local_state.input_crc = compute_input_crc(client.config)
         self.variables = VariableMonitor(
-            local_state, local_state.input_crc, self._has_generator, client.events.emit
+            local_state, self._input_crc, self._has_generator, client.events.emit
         )
         self.generation = 0
         self.next_step = 0
@@ -117,11 +116,8 @@ class LoopState:
         self._first_random_states: States = {}
         self._encode_earlier_state: Callable[[], tuple[bytes, list[Any]]] | None = None
         """The script's `state` at the start of `_iterations`."""
-        self._results = IterationResults(
-            self.variables.generate_frames, local_state.get_local_parameters
-        )
-        self._select_results: Callable[[int], SavedResults] | None = None
-        """Those of `_iterations`, from its `trainer.step()` on."""
+        self._saved_results: dict[str, Any] = {}
+        """What release 0.4 saved of the variables of an interrupted iteration."""
         self._repeated_random_states: tuple[GeneratorSet, States] | None = None
         """Set from the start of a repeated iteration until its `trainer.step()`."""
 
@@ -130,7 +126,11 @@ class LoopState:
         return self._repeated_random_states is not None
 
     def take_snapshot(
-        self, is_final: bool = False, is_mid_iteration: bool = False
+        self,
+        is_final: bool = False,
+        is_mid_iteration: bool = False,
+        has_variables: bool = True,
+        is_record: bool = False,
     ) -> Callable[[], WorkerState]:
         """Copy the state before `next_step`, and return a function that encodes it."""
         position = self.source.get_position() if isinstance(self.source, LoaderSource) else None
@@ -144,7 +144,6 @@ class LoopState:
             is_mid_iteration,
             verifier.record if verifier else None,
             verifier.log if verifier else None,
-            self.variables.get_record(is_final),
             self.replay.log,
             self.idle_step_count,
             self.later_means,
@@ -153,36 +152,49 @@ class LoopState:
             self._first_random_states,
         )
         earlier = self._encode_earlier_state if is_mid_iteration else None
-        encode = self._local_state.take_snapshot(self.next_step, values, earlier)
-        if is_mid_iteration:
-            self.variables.discard_saved_values()
-            encode = functools.partial(self._add_results, encode, self._select_results)
+        is_after_loop = is_final and isinstance(self.source, LoaderSource)
+        is_after_loop = is_after_loop and not self.source.is_loop_open  # type: ignore[union-attr]
+        encode_variables = (
+            self.variables.capture_record(is_mid_iteration, is_after_loop)
+            if has_variables
+            else None
+        )
+        share = _MAX_TEMPORARY_BYTES // self._client.config.cluster.worker_count
+        is_carried = self.variables.has_carried_change or self._local_state.has_user_state
+
+        def get_values(free_bytes: int) -> dict[str, Any]:
+            limits = free_bytes - _MARGIN_BYTES, share if is_carried else _MIN_TEMPORARY_BYTES
+            limits = (MAX_RECORD_BYTES, _MAX_RECORD_TEMPORARY_BYTES) if is_record else limits
+            record = (
+                encode_variables(*limits, not is_record) if encode_variables else VariableRecord()
+            )
+            record = dataclasses.replace(record, input_crc=record.input_crc or self._input_crc)
+            return _convert_dataclasses(values) | {"variable_record": vars(record)}
+
+        encode = self._local_state.take_snapshot(self.next_step, get_values, earlier)
         return self.advance_snapshot(encode)
 
-    def _add_results(
-        self,
-        encode: Callable[[], WorkerState],
-        select_results: Callable[[int], SavedResults] | None,
-    ) -> WorkerState:
-        state = encode()
-        free_bytes = MAX_STATE_BYTES - len(state.buffers) - len(state.trainer_state)
-        if not select_results or (free_bytes := free_bytes - _RESULT_MARGIN_BYTES) < 0:
-            return state
-        share = _MAX_RESULT_BYTES // self._client.config.cluster.worker_count
-        values = decode_value(state.trainer_state)
-        has_variables = bool(values["trainer"]["variable_record"]["values"])
-        has_state = values["state"] != _EMPTY_STATE or has_variables
-        byte_count = min(free_bytes, share if has_state else _MIN_RESULT_BYTES)
-        values["trainer"]["results"] = select_results(byte_count)
-        return msgspec.structs.replace(state, trainer_state=encode_value(values, "checkpoint"))
+    def encode_record(self) -> WorkerState | None:
+        """Return the state at the start of the open step, or None if it exceeds MAX_RECORD_BYTES.
+
+        Call it after `offer_state`. A successor restores it like a checkpoint's state.
+        """
+        try:
+            state = self.take_snapshot(is_record=True)()
+        except OverflowError:
+            return None
+        return state if len(state.buffers) + len(state.trainer_state) <= MAX_RECORD_BYTES else None
+
+    def copy_state(self) -> WorkerState:
+        """Return what `LocalState.restore_state` needs to undo a skipped batch."""
+        return self.take_snapshot(has_variables=False)()
 
     def begin_iteration(self) -> None:
         """Record what `repeat_iteration` needs of the batch that the script is about to get."""
-        self.variables.discard_saved_values()
-        self._select_results = None
-        if self._iterations.step != self.next_step or not (
-            self.counters and self.counters.has_yielded
-        ):
+        has_yielded = self.counters and self.counters.has_yielded
+        is_first = self._iterations.step != self.next_step or not has_yielded
+        self.variables.begin_iteration(is_first)
+        if is_first:
             self._iterations = _Iterations(self.next_step, 0, self._generators.get_states())
             self._encode_earlier_state = self._local_state.copy_user_values()
         if (counters := self.counters) and not (counters.count or counters.advanced_count):
@@ -192,26 +204,13 @@ class LoopState:
 
     def record_loss(self, loss: float | None) -> None:
         self._iterations = dataclasses.replace(self._iterations, loss=loss)
-        self._select_results = self._results.copy_results()
 
     def restore_loss(self, loss: object) -> None:
         """Give a repeated iteration the loss and other results of the earlier weights."""
         if isinstance(loss, Tensor) and self._iterations.loss is not None:
             loss.data.fill_(self._iterations.loss)
         self.end_skipping()
-        if self._select_results:
-            has_state = self._local_state.copy_user_values()()[0] != _EMPTY_STATE
-            is_carried = has_state or self.variables.record.values
-            report_lost = self._report_lost_result if is_carried else None
-            self._results.restore_results(self._select_results(0), report_lost)
-
-    def _report_lost_result(self, path: str) -> None:
-        message = (
-            f"after the restore of step {self.next_step}, the script read {path} after "
-            "trainer.step(). It exceeded the checkpoint's size limit, so it was recomputed with "
-            "the newer weights. If it reaches a later step, reduce it before that call"
-        )
-        self._client.events.emit(ModelNotice(message, is_warning=True, may_harm_model=True))
+        self.variables.load_results(self._saved_results)
 
     def advance_snapshot(self, encode: Callable[[], WorkerState]) -> Callable[[], WorkerState]:
         """Return the snapshot `encode` as the state before `next_step`."""
@@ -227,7 +226,7 @@ class LoopState:
         )
 
     def record_initial_state(self) -> None:
-        self.initial_state = self.initial_state or self.take_snapshot()()
+        self.initial_state = self.initial_state or self.copy_state()
 
     def restore_buffers(self, states: Mapping[int, WorkerState]) -> None:
         """As in DistributedDataParallel, a new job's buffers start from worker 0's."""
@@ -278,7 +277,8 @@ class LoopState:
         values = self._local_state.restore_state(state)
         self.divergence = DivergenceMonitor(values["divergence"])
         record = VariableRecord(**values.get("variable_record", {}))
-        self.variables.load_record(record if is_own else record.select_shared_fields())
+        if not self.generation:  # A stateless loop continues with the variables that it has.
+            self.variables.load_record(record, is_own)
         self.trained_version, self.was_final = (
             state.get_buffer_version(),
             bool(values.get("is_final")),
@@ -292,7 +292,7 @@ class LoopState:
         earlier = values.get("earlier_state")
         self._encode_earlier_state = earlier and (lambda: earlier)
         self._first_random_states = values.get("first_random_states", {}) if is_own else {}
-        self._select_results = lambda _: values.get("results", {})
+        self._saved_results = values.get("results", {})
         self._was_mid_iteration = values.get("is_mid_iteration", False)
         # A worker whose data had ended owes nothing for the steps that followed.
         self.next_step = max(state.step, first_step) if self.was_final else state.step
@@ -308,8 +308,7 @@ class LoopState:
             position = parse_position(
                 values["position"], random_states, self._client.config.job.seed
             )
-            if not self.source.restore_position(position):
-                self._client.restart_script()
+            self.source.restore_position(position)
 
     def replay_ended_counts(self, set_step_index: Callable[[int], None]) -> Iterator[Any]:
         """Yield a skipped batch to each counting loop that has already used the open iterator."""
@@ -381,16 +380,16 @@ class LoopState:
         elif needs_sample:  # The code after `trainer.step()` may build those objects.
             yield from self._yield_sample(map(_copy_if_possible, batches))
         counters.step = self.next_step - 1
-        self._state_before_skipping, self.is_skipping = self.take_snapshot()(), True
+        self._state_before_skipping, self.is_skipping = self.copy_state(), True
         self._repeated_random_states = generators, states
         self._generators.set_states(self._iterations.random_states)
         if self._encode_earlier_state:
             self._local_state.restore_user_values(*self._encode_earlier_state())
-        self._results.begin_repetition()
+        self.variables.load_earlier_objects()
         is_bounded = is_counted or not self._encode_earlier_state
         for batch in batches * repeat_count * (1 if is_bounded else _MAX_REPETITION_FACTOR):
             repeat_count -= 1
-            yield _copy_if_possible(batch)
+            yield self.variables.record_skipped_batch(_copy_if_possible(batch))
             if not self.is_repeating:
                 break
         if self.is_repeating and self._iterations.count and self._local_state.has_values():
@@ -444,7 +443,8 @@ class LoopState:
             self._was_mid_iteration = False
         while not source.skip_owed_batches(counters):
             yield END_OF_COUNT
-        has_batch = source.has_batch(step)
+        with self.variables.observe_read():
+            has_batch = source.has_batch(step)
         if not (has_batch or is_last_loop or counters.count) and source.loop_batch_count:
             yield from self._yield_sample(source.generate_sample())
         if has_batch or is_last_loop or not source.owed_batch_count:
@@ -486,23 +486,32 @@ class LoopState:
         return count if count > 0 and counters.is_single_loop and counters.has_wrappers() else 0
 
     def _yield_sample(self, samples: Iterable[Any]) -> Iterator[Any]:
-        state = self._state_before_skipping = self._state_before_skipping or self.take_snapshot()()
+        state = self._state_before_skipping = self._state_before_skipping or self.copy_state()
         self.is_skipping = True
         self._local_state.restore_state(state)
         for sample in samples:
             if (counters := self.counters) and not (counters.count or counters.advanced_count):
                 self._generators.set_states(counters.first_random_states)
-            yield sample
+            yield self.variables.record_skipped_batch(sample)
         self._local_state.restore_state(state)
 
     def _has_generator(self, generator: object) -> bool:
-        """Return whether a snapshot holds the state of `generator` outside the variable record."""
-        if isinstance(self.source, LoaderSource):
-            return self.source.has_generator(generator)
-        return generator in self._generators
+        return isinstance(self.source, LoaderSource) and self.source.has_generator(generator)
 
     def select_state(self, states: Mapping[int, WorkerState]) -> WorkerState | None:
         return states.get(self._worker_index) or (states[min(states)] if states else None)
+
+
+def _convert_dataclasses(value: Any) -> Any:
+    """Unlike `dataclasses.asdict`, this copies no tensor and visits no generator's numbers."""
+    if hasattr(value, "__dataclass_fields__"):
+        return {
+            name: _convert_dataclasses(getattr(value, name)) for name in value.__dataclass_fields__
+        }
+    if type(value) is dict:
+        return {key: _convert_dataclasses(item) for key, item in value.items()}
+    is_nested = type(value) in (list, tuple) and not set(map(type, value)) <= {int, float}
+    return type(value)(map(_convert_dataclasses, value)) if is_nested else value
 
 
 def _copy_if_possible(batch: Any) -> Any:

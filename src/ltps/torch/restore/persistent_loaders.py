@@ -13,8 +13,7 @@ from torch.utils.data import DataLoader
 
 from ltps.torch.model.script_optimizers import find_other_instances
 from ltps.torch.restore.random_state import States, get_generator_state, set_generator_state
-from ltps.torch.restore.script_frames import generate_frames
-from ltps.torch.restore.script_objects import get_record_attributes
+from ltps.torch.restore.script_frames import generate_frames, is_library
 
 SEED_PREFIX = "base seed "
 _MAX_MEMBER_COUNT = 256
@@ -57,8 +56,6 @@ class PersistentLoaders:
 
     def load_states(self, states: States) -> None:
         """Load the result of `get_states`, beside which `states` may have other generators."""
-        for name in set(self._loaders) - states.keys():  # A rollback has undone its first pass.
-            self._loaders.pop(name)._iterator = None
         self._saved_states = {
             name: state
             for name, state in states.items()
@@ -70,13 +67,18 @@ class PersistentLoaders:
 
 def _find_name(loader: object) -> str:
     """Return its outermost variable, since a resumed script may start loaders in another order."""
-    for frame, _ in reversed(list(generate_frames(None))):
+    for frame in reversed(list(generate_frames(None))):
         for name, value in list(frame.f_locals.items()):
             if value is loader:
                 return str(name)
-            members = value if type(value) in (dict, list, tuple) else get_record_attributes(value)
+            members = value if type(value) in (dict, list, tuple) else _get_attributes(value)
             items = members.values() if isinstance(members, dict) else members
             for index, item in enumerate(list(itertools.islice(items, _MAX_MEMBER_COUNT))):
                 if item is loader:
                     return f"{name}[{index}]"
     return ""
+
+
+def _get_attributes(value: object) -> dict[str, Any]:
+    is_record = type(value).__name__.endswith("Namespace") or not is_library(type(value).__module__)
+    return getattr(value, "__dict__", {}) if is_record else {}

@@ -17,11 +17,11 @@ GLOBAL_GENERATORS: dict[str, Any] = {
     "numpy": np.random,
     "random": random,
 }
+GENERATOR_TYPES = (torch.Generator, np.random.Generator, np.random.RandomState, random.Random)
 
 
 def is_generator(value: object) -> bool:
-    types = torch.Generator | np.random.Generator | np.random.RandomState | random.Random
-    return isinstance(value, types) and not isinstance(value, random.SystemRandom)
+    return isinstance(value, GENERATOR_TYPES) and not isinstance(value, random.SystemRandom)
 
 
 def select_changed(states: States, reference: States) -> States:

@@ -1,60 +1,50 @@
-"""Returns a script's loop to a checkpoint beyond `state`, or names what has another value.
+"""Saves what a script has changed since its first loop began, and restores or names all of it.
 
-Random generators, the model's settings and plain values are restored. Any other variable is only
-compared (journal/script-effects.md).
+A resumed script passes its completed loops with its own values. They are replaced where it reaches
+the saved position.
 """
 
+import contextlib
 import dataclasses
-import functools
+import dis
 import inspect
-import zlib
-from collections import deque
-from collections.abc import Callable, Collection, Iterator
+import random
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FrameType
-from typing import Any, NamedTuple, Self
+from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._pytree import tree_leaves
 
 from ltps.logs.table_events import ModelNotice
+from ltps.torch.data.loader_components import list_components
 from ltps.torch.data.loader_epochs import wrap_data_loader
-from ltps.torch.restore.iteration_results import parameter_storages
+from ltps.torch.restore.graph_encoding import GraphEncoder
+from ltps.torch.restore.graph_loading import GraphLoader
 from ltps.torch.restore.local_state import LocalState
-from ltps.torch.restore.model_settings import ModelSettings
-from ltps.torch.restore.persistent_loaders import SEED_PREFIX, PersistentLoaders
-from ltps.torch.restore.random_state import States, get_generator_state, set_generator_state
-from ltps.torch.restore.script_frames import generate_frames, get_variable, set_variable
-from ltps.torch.restore.script_objects import (
-    ObjectState,
-    get_member,
-    get_record_attributes,
-    is_script_module,
-)
-from ltps.torch.restore.script_sinks import Sinks, find_sinks
-from ltps.torch.restore.script_slice import (
-    ASSIGNED,
-    AccessPath,
-    CarriedVariable,
-    Store,
-    find_branch_results,
-    find_carried_variables,
-    find_loop_results,
-    find_step_inputs,
-    list_advanced_iterators,
-    list_loop_targets,
-)
-from ltps.torch.restore.variable_values import SavedValues, Slot, VariableValues
+from ltps.torch.restore.object_graph import Node, ObjectGraph, Snapshot
+from ltps.torch.restore.object_kinds import Kind
+from ltps.torch.restore.persistent_loaders import PersistentLoaders
+from ltps.torch.restore.random_state import States, set_generator_state
+from ltps.torch.restore.script_frames import generate_frames, is_script_module
+from ltps.torch.restore.variable_migration import load_named_variables, load_results
+from ltps.worker.child_processes import StopSignalMonitor
 
-_SAMPLE_SIZE = 4096
-"""Of a larger array, this many values are compared, at equal intervals."""
-_MODULE_SAMPLE_SIZE = 8
-"""Likewise for a module's parameters, and for its buffers."""
-_MAX_TEXT_LENGTH = 64
 _MAX_SITE_COUNT = 256
-_RESULT_GROUP = "return"
+_OBSERVED_READ_COUNT = 3
+"""The first reads of the data source show which objects are its caches."""
+_REMEDY = (
+    "Give it state_dict() and load_state_dict() and put it in `state`, read an iterator within the "
+    "source of iterate_batches, or pass it to ltps.torch.mark_transient if no step depends on it"
+)
+_LATE_LOOP_END = (
+    "variables were not set before the code after a `break`, since a variable kept the loop's "
+    "iterator open. Call close() on the result of iterate_batches there"
+)
+VariableEncoder = Callable[[int, int, bool], "VariableRecord"]
+"""Takes the bytes for all arrays, those for the latest step's, and whether it is a checkpoint's."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -62,39 +52,28 @@ class VariableRecord:
     """Part of the checkpoint format."""
 
     loop_count: int = 0
-    values: dict[str, str] = dataclasses.field(default_factory=dict)
-    differences: dict[str, str] = dataclasses.field(default_factory=dict)
-    """A description of each variable with whose wrong value a step has been trained."""
-    random_states: States = dataclasses.field(default_factory=dict)
-    settings: dict[str, Any] | None = None
     input_crc: int = 0
-    saved_values: dict[str, Any] | None = None
-    """The fields of SavedValues; None if the script has run since they were read."""
     loop_sites: tuple[tuple[int, str], ...] = ()
     """The count and the source line of each loop that is at another line than the previous one."""
+    differences: dict[str, str] = dataclasses.field(default_factory=dict)
+    """A description of each value that an earlier restore has missed."""
+    random_states: States = dataclasses.field(default_factory=dict)
+    """Those of PersistentLoaders."""
     previous_random_states: States = dataclasses.field(default_factory=dict)
     """At the end of the previous loop, after which the script may have drawn this loop's order."""
-
-    def has_generators(self) -> bool:
-        """Return whether the steps draw from a generator of the script's own."""
-        return not all(name.startswith(SEED_PREFIX) for name in self.random_states)
-
-    def select_shared_fields(self) -> Self:
-        """Return what also holds for a worker other than the one that saved the record."""
-        return dataclasses.replace(
-            self,
-            values={},
-            differences={},
-            random_states={},
-            saved_values=None,
-            loop_sites=(),
-            previous_random_states={},
-        )
-
-
-class _FirstSight(NamedTuple):
-    iterator: Iterator[Any]
-    step_count: int
+    objects: dict[str, Any] | None = None
+    earlier_objects: dict[str, Any] | None = None
+    """At the start of an interrupted step, or at the end of the loop that `is_after_loop`."""
+    is_after_loop: bool = False
+    arrays: dict[int, bytes] = dataclasses.field(default_factory=dict)
+    rates: tuple[int, list[float]] | None = None
+    missed_paths: tuple[str, ...] = ()
+    """Of the objects whose change no poll has seen."""
+    has_carried_change: bool = False
+    values: dict[str, str] = dataclasses.field(default_factory=dict)
+    settings: dict[str, Any] | None = None
+    saved_values: dict[str, Any] | None = None
+    """These three are of release 0.4; see variable_migration.py."""
 
 
 class VariableMonitor:
@@ -105,475 +84,300 @@ class VariableMonitor:
         is_restored_generator: Callable[[object], bool],
         emit_notice: Callable[[ModelNotice], None],
     ) -> None:
-        self.record = VariableRecord()
         self.outermost_code: CodeType | None = None
         """That of the Trainer's `with` block. Its callers' loops are not part of the job."""
-        self._model = local_state.model
-        self._model_parameter_ids = set(map(id, self._model.parameters()))
-        self._schedule = local_state.get_schedule()
-        self._restored_ids = set(map(id, local_state.list_restored_objects()))
-        self._input_crc = input_crc
+        self._local_state, self._input_crc, self._emit_notice = local_state, input_crc, emit_notice
         self._is_restored_generator = is_restored_generator
-        self._emit_notice = emit_notice
-        self._loop_count = self._push_count = 0
-        self._step_count = self._ended_loop_step_count = 0
-        """The steps of this run of the script, undone ones included."""
-        self._is_restoring = False
-        self._variables: dict[str, CarriedVariable] = {}
-        self._pending_differences: dict[str, tuple[str, str]] = {}
-        """The saved and the actual value of each variable."""
-        self._objects: dict[AccessPath, ObjectState] = {}
-        self._schedulers: list[ObjectState] = []
-        """The script's own objects that can change a hyperparameter."""
-        self._sinks: dict[CodeType, Sinks] = {}
-        self._loop_targets: dict[CodeType, list[AccessPath]] = {}
-        """By frame, if the script reads the batches with `next`: what its `for` loops count."""
-        self._iterators: dict[str, _FirstSight] = {}
-        self._batch_iterator_ids: set[int] = set()
-        """Of those that yield the Trainer's batches."""
-        self._values = VariableValues(self._model)
+        self._parameters = list(local_state.model.parameters())
+        self._schedule = local_state.get_schedule()
+        self._graph = ObjectGraph(set(map(id, self._parameters)), local_state.list_addresses)
+        generators = torch.default_generator, vars(np.random.mtrand)["_rand"], vars(random)["_inst"]
+        managed = *self._schedule.list_objects(), *generators
+        self._managed_nodes = [*map(self._graph.exclude_object, managed)]
+        self._source_nodes: list[Node] = []
         self._loaders = PersistentLoaders()
         wrap_data_loader()
-        self._slots: dict[str, Slot] = {}
-        self._saved_values = SavedValues()
-        self._alias_names: set[str] = set()
-        self._branch_names: set[str] = set()
-        """Of the slots from `find_branch_results`."""
-        self._counter_names: set[str] = set()
-        """Those that reach a sink of the steps. All workers must count the same steps."""
-        self._edit_count = 0
-        self._repeated_edits: dict[str, str] = {}
-        """Of the variables that regained their saved values in a step that changed an option."""
-        self._is_at_loop_end = False
-        self._loop_sites: tuple[tuple[int, str], ...] = ()
-        self._buffer_ids: set[int] = set()
-        """Of the model's persistent buffers, which may hold another worker's values."""
+        self._signals = StopSignalMonitor()
+        self._record = VariableRecord(input_crc=input_crc)
+        """The fields that are not read from a snapshot."""
+        self._pending: VariableRecord | None = None
+        self._loader: GraphLoader | None = None
+        """Set once `earlier_objects` of the pending record are loaded."""
+        self._is_foreign = self._is_current = False
+        self._latest: Snapshot | None = None
+        self._iteration_start: Snapshot | None = None
+        self._entry_ids: dict[str, int] = {}
+        self._batch_parts: list[Any] = []
+        self._read_count = 0
+        self._announced_paths: set[str] = set()
+        self._replaced_integers: list[tuple[str, str, int, int]] = []
 
-    def begin_loop(self) -> None:
-        self._loop_count, self._ended_loop_step_count = self._loop_count + 1, self._step_count
-        site = ", ".join(
-            f"line {line}" for frame, line in self.generate_frames() if not _is_wrapper(frame)
+    @property
+    def has_carried_change(self) -> bool:
+        return self._graph.has_carried_change
+
+    def enter_block(self, frame: FrameType) -> None:
+        self.outermost_code = frame.f_code
+        self._entry_ids = {name: id(value) for name, value in frame.f_locals.items()}
+
+    def begin_loop(self, source: object) -> None:
+        graph, record, frames = self._graph, self._record, self._list_frames()
+        site = ", ".join(f"line {item.f_lineno}" for item in frames[::-1] if not _is_wrapper(item))
+        sites, count = record.loop_sites, record.loop_count + 1
+        if (not sites or site != sites[-1][1]) and len(sites) < _MAX_SITE_COUNT:
+            sites += ((count, site),)
+        version = self._latest.version if self._latest else 0
+        generators = [node for node in list(graph.changed_nodes) if node.kind is Kind.GENERATOR]
+        states = {node.path: node.get_content(version) for node in generators}
+        self._record = dataclasses.replace(
+            record, loop_count=count, loop_sites=sites, previous_random_states=states
         )
-        is_new_site = not self._loop_sites or site != self._loop_sites[-1][1]
-        if is_new_site and len(self._loop_sites) < _MAX_SITE_COUNT:
-            self._loop_sites += ((self._loop_count, site),)
-        self._batch_iterator_ids = {
-            id(self._resolve_path(frame, path))
-            for frame, line in self.generate_frames()
-            for path in list_advanced_iterators(frame.f_code.co_filename, line)
-        }
-        self._buffer_ids = {
-            id(buffer)
-            for module in self._model.modules()
-            for name, buffer in module._buffers.items()
-            if buffer is not None and name not in module._non_persistent_buffers_set
-        }
-        self._find_sinks()
-        targets = {
-            frame.f_code: list_loop_targets(frame.f_code.co_filename, line)
-            for frame, line in self.generate_frames()
-        }
-        is_manual = None not in targets.values()
-        self._loop_targets = {code: paths for code, paths in targets.items() if paths and is_manual}
-        if self._loop_count == 1:
-            dense = (item for item in self._model.parameters() if type(item) is nn.Parameter)
-            parameter_storages.update(item.untyped_storage() for item in dense)
-            self._settings = ModelSettings(self._model)
-            self.observe_values()
-        self._find_slots()
-        self._values.begin_loop(self._slots)
-        self._slots = {}
+        components = list_components(source).values() if isinstance(source, Iterable) else ()
+        self._source_nodes = [graph.exclude_object(item) for item in components if item is not None]
+        self._is_current = False
+        if count == 1:
+            self._latest = graph.take_snapshot(frames)
+            self._add_derived_values(self._latest)
+        elif (pending := self._pending) and count > pending.loop_count:
+            if not (self._loader or self._is_foreign):
+                self._add_difference("loop", _LATE_LOOP_END)
+            self._load_objects()
+        elif pending:
+            self._latest = graph.take_snapshot(frames)
+
+    def _add_derived_values(self, snapshot: Snapshot) -> None:
+        """Save what the script has computed from the initial weights, which a resume lacks."""
+        graph, frame = self._graph, self._list_frames()[0]
+        is_module = frame.f_locals is frame.f_globals
+        scope = graph.nodes[id(frame.f_globals)] if is_module else snapshot.frames[0]
+        for name, value in frame.f_locals.items() if self._entry_ids else ():
+            is_scalar = type(value) is Tensor and value.numel() == 1 and id(value) in graph.nodes
+            if self._entry_ids.get(name) != id(value) and type(value) is float:
+                graph.mark_changed(scope, [name])
+            elif self._entry_ids.get(name) != id(value) and is_scalar:
+                graph.changed_nodes.add(graph.nodes[id(value)])
+        weights = [
+            item.detach().flatten() for item in self._parameters if type(item) is nn.Parameter
+        ]
+        sizes = {*map(len, weights), sum(map(len, weights))}
+        addresses = self._local_state.list_addresses()
+        for node in graph.initial_nodes.values():
+            value = node.value
+            if node.kind is Kind.ARRAY and isinstance(value, Tensor) and not node.is_managed:
+                node.is_managed = value.untyped_storage().data_ptr() in addresses
+                if value.numel() in sizes and not node.is_managed and _is_copy(value, weights):
+                    graph.changed_nodes.add(node)
+        self._latest = graph.take_snapshot(self._list_frames())
+        graph.has_carried_change = False
+
+    @contextlib.contextmanager
+    def observe_read(self) -> Iterator[None]:
+        """Wrap a read of the data source."""
+        self._read_count += 1
+        if self._latest is None or self._read_count > _OBSERVED_READ_COUNT:
+            yield
+        else:
+            with self._graph.attribute_to_source(self._list_frames()):
+                yield
 
     def describe_other_loop(self) -> str | None:
         """Return how the open loop differs from the one that an unchanged script had run."""
-        saved, count = self.record, self._loop_count
-        if not self._is_restoring or saved.input_crc != self._input_crc or count > saved.loop_count:
+        saved, count, site = self._pending, self._record.loop_count, self._record.loop_sites[-1][1]
+        if not saved or self._is_foreign or saved.input_crc != self._input_crc:
             return None
-        expected = [site for first_count, site in saved.loop_sites if first_count <= count]
-        if not 0 < len(expected) < _MAX_SITE_COUNT or expected[-1] == self._loop_sites[-1][1]:
+        expected = [item for first_count, item in saved.loop_sites if first_count <= count]
+        if count > saved.loop_count or not 0 < len(expected) < _MAX_SITE_COUNT:
             return None
-        return f"its loop {count} is at {self._loop_sites[-1][1]}, but was at {expected[-1]}"
+        difference = f"its loop {count} is at {site}, but was at {expected[-1]}"
+        return None if expected[-1] == site else difference
 
-    def load_record(self, record: VariableRecord) -> None:
-        self.record, self._is_restoring, self._pending_differences = record, True, {}
-        self._push_count, self._repeated_edits = 0, {}
-        self._report_differences(record.differences)
+    def load_record(self, record: VariableRecord, is_own: bool) -> None:
+        self._pending, self._is_foreign = record if record.loop_count else None, not is_own
+        for path, description in record.differences.items() if is_own else ():
+            self._add_difference(path, description)
 
-    def observe_values(self, is_loop_end: bool = False) -> None:
-        """Record the values. In the loop of a loaded record, first restore or compare them."""
-        saved = self.record
-        if is_loop_end:
-            self._ended_loop_step_count = self._step_count
-        if self._is_restoring and self._loop_count < saved.loop_count:
-            if self._loop_count == saved.loop_count - 1 and saved.previous_random_states:
-                self._read_values()
-                self._load_generators(saved.previous_random_states)
-            return
-        is_same_loop = self._loop_count == saved.loop_count
-        previous_states = saved.previous_random_states if is_same_loop else saved.random_states
-        is_comparable = self._is_restoring and self._loop_count == saved.loop_count
-        if is_comparable and saved.settings is not None:
-            self._settings.load_changes(saved.settings, saved.input_crc != self._input_crc)
-        values = self._read_values()
-        if is_comparable and saved.saved_values is not None and saved.input_crc == self._input_crc:
-            saved_values = SavedValues(**saved.saved_values)
-            counters = {
-                name.partition(" % ")[0]
-                for name, variable in self._variables.items()
-                if variable.store is Store.CUMULATIVE
-            }.union(*(item.attributes for item in self._list_objects()))
-            self._values.restore_values(self._slots, self._loop_count, saved_values, counters)
-            values = self._read_values()
-        elif is_comparable and saved.saved_values is not None:
-            saved_values = SavedValues(**saved.saved_values)
-            self._values.restore_results(self._slots, self._loop_count, saved_values)
-            values = self._read_values()
-        if is_comparable:
-            actual = self._describe_slots(saved.values.keys()) | values
-            self._pending_differences = {
-                name: (expected, actual[name])
-                for name, expected in saved.values.items()
-                if actual.get(name, expected) != expected
-                and (self._variables[name].is_used_after_loop or not is_loop_end)
-                and name not in saved.differences
-            }
-            self._load_generators(saved.random_states)
-            self._loaders.load_states(saved.random_states)
-            self._edit_count = self._schedule.edit_count
-        states = {name: get_generator_state(item) for name, item in self._get_generators().items()}
-        self.record = VariableRecord(
-            self._loop_count,
-            values,
-            saved.differences,
-            states | self._loaders.get_states(),
-            self._settings.get_changes(),
-            self._input_crc,
-            vars(self._saved_values),
-            self._loop_sites,
-            previous_states,
-        )
-        self._is_restoring, self._is_at_loop_end, self._slots = False, is_loop_end, {}
+    def load_earlier_objects(self) -> None:
+        """Return to the start of the iteration or loop end that precedes the pending record."""
+        if (saved := self._pending) and not self._loader:
+            self._loader = self._create_loader(saved)
+            if saved.earlier_objects:
+                self._load_snapshot(self._loader, saved.earlier_objects)
+            self._iteration_start = self._latest = self._graph.take_snapshot(self._list_frames())
 
-    def _get_generators(self) -> dict[str, Any]:
-        return {
-            name: generator
-            for item in self._list_objects()
-            for name, generator in item.generators.items()
-            if not self._is_restored_generator(generator)
-        }
+    def load_due_record(self) -> None:
+        """Call this at a batch boundary or a step, but not in a skipped batch."""
+        saved, count, graph = self._pending, self._record.loop_count, self._graph
+        if saved and count == saved.loop_count - 1 and not self._is_foreign:
+            for path, state in saved.previous_random_states.items():
+                node = graph.initial_nodes.get(path) or graph.initial_nodes.get(f"__main__.{path}")
+                if (
+                    node
+                    and node.kind is Kind.GENERATOR
+                    and not self._is_restored_generator(node.value)
+                ):
+                    set_generator_state(node.value, state)
+        elif saved and count == saved.loop_count and saved.is_after_loop:
+            self.load_earlier_objects()
+        elif saved and count == saved.loop_count:
+            self._load_objects()
 
-    def _load_generators(self, states: States) -> None:
-        for name, generator in self._get_generators().items():
-            if name in states:
-                set_generator_state(generator, states[name])
+    def observe_values(self, is_thorough: bool = False) -> None:
+        """Take the snapshot for `capture_record`."""
+        self.load_due_record()
+        graph = self._graph
+        is_due = not self._is_current and graph.step & (graph.step - 1) == 0
+        self._latest = graph.take_snapshot(self._list_frames(), is_thorough or is_due)
+        self._is_current = True
+        self._check_loop_variables(self._latest)
 
-    def get_record(self, is_final: bool) -> VariableRecord:
-        """`is_final` is that of the snapshot, which the code after the last loop then precedes."""
-        if is_final and self._is_at_loop_end:
-            self.discard_saved_values()
-        return self.record
+    def record_skipped_batch(self, batch: Any) -> Any:
+        self._batch_parts = [batch, *tree_leaves(batch), *getattr(batch, "__dict__", {}).values()]
+        return batch
 
-    def discard_saved_values(self) -> None:
-        """Call this before the script continues, so that no later snapshot restores them."""
-        if not self._is_restoring:
-            self.record = dataclasses.replace(self.record, saved_values=None)
+    def load_results(self, results: dict[str, Any]) -> None:
+        load_results(results, self._list_frames())
+
+    def begin_iteration(self, is_first_of_step: bool) -> None:
+        if is_first_of_step:
+            if not self._is_current:
+                self.observe_values()
+            self._iteration_start = self._latest
+        self._is_current = False
 
     def record_push(self) -> None:
-        """Report the differences, except of variables that the script assigns in every step."""
-        self._push_count, self._step_count = self._push_count + 1, self._step_count + 1
-        self._values.step_count = self._step_count
-        has_edit = self._schedule.edit_count != self._edit_count
-        self._edit_count = self._schedule.edit_count
-        if not (self._pending_differences or self._repeated_edits):
-            return
-        # A one-time branch has run again. Unless each step edits the options, it has done so twice.
-        differences, self._repeated_edits = {} if has_edit else self._repeated_edits, {}
-        values = self._read_values()
-        for name, (expected, actual) in list(self._pending_differences.items()):
-            is_assigned = values.get(name, actual) != actual
-            is_cumulative = self._variables[name].store is not Store.ASSIGNMENT
-            if self._values.is_rebuilt_collection(name, self._slots):  # Its branch has run again.
-                is_assigned, is_cumulative = True, False
-            is_due = self._push_count > 1 or name in self._alias_names
-            if is_cumulative or (is_due and not is_assigned):
-                differences[name] = f"{name} was {actual} instead of {expected}"
-            elif has_edit and values.get(name) == expected and name not in self._alias_names:
-                self._repeated_edits[name] = f"{name} was {actual} instead of {expected}"
-            if is_assigned or name in differences:
-                del self._pending_differences[name]
-        self._report_differences(differences)
-        self.record = dataclasses.replace(
-            self.record, differences=self.record.differences | differences
+        self._graph.step += 1
+        if self._graph.initial_nodes and not self._pending:
+            self._graph.release_initial_contents()
+            self._batch_parts = []
+
+    def capture_record(self, is_mid_iteration: bool, is_after_loop: bool) -> VariableEncoder:
+        """Return a function that encodes the latest snapshot on any thread."""
+        if (pending := self._pending) or not self._latest:
+            record = pending if pending and not self._is_foreign else VariableRecord()
+            return lambda *_: record
+        earlier = self._iteration_start if is_mid_iteration else None
+        if is_after_loop:
+            earlier = self._latest
+            self.observe_values(is_thorough=True)
+        latest = self._latest
+        record = dataclasses.replace(
+            self._record,
+            random_states=self._loaders.get_states(),
+            is_after_loop=is_after_loop,
+            rates=self._schedule.get_rates(),
+            has_carried_change=self.has_carried_change,
         )
 
-    def _report_differences(self, differences: dict[str, str]) -> None:
-        if differences:
-            message = (
-                f"after a restore, the script's {', and '.join(sorted(differences.values()))}, "
-                "which changes the training. Keep such a variable in `state`, or compute it from "
-                "trainer.step_index; read a second loader within the source of iterate_batches"
+        def encode_record(
+            byte_count: int, temporary_byte_count: int, is_checkpoint: bool
+        ) -> VariableRecord:
+            encoder = GraphEncoder(self._graph, self._signals.is_data_suspect())
+            objects = encoder.encode_snapshot(latest)
+            earlier_objects = encoder.encode_snapshot(earlier) if earlier else None
+            arrays = encoder.select_arrays(byte_count, temporary_byte_count)
+            if encoder.unsaved_paths and not is_checkpoint:
+                raise OverflowError(f"a record cannot hold {encoder.unsaved_paths}")
+            nodes = self._graph.find_missed_changes() if is_checkpoint else []
+            missed = tuple(node.path for node in nodes)
+            self._announce_unsaved(encoder.unsaved_paths.union(missed))
+            return dataclasses.replace(
+                record,
+                objects=objects,
+                earlier_objects=earlier_objects,
+                arrays=arrays,
+                missed_paths=missed,
             )
+
+        return encode_record
+
+    def _announce_unsaved(self, paths: set[str]) -> None:
+        if new_paths := paths - self._announced_paths:
+            self._announced_paths |= new_paths
+            names = ", ".join(sorted(map(_format_path, new_paths))[:8])
+            self._emit_notice(ModelNotice(f"checkpoints lack the script's {names}. {_REMEDY}"))
+
+    def _create_loader(self, saved: VariableRecord) -> GraphLoader:
+        state_ids = self._local_state.list_entry_ids()
+        loader = GraphLoader(self._graph, saved.arrays, state_ids, self._report_difference)
+        loader.is_restored_generator = self._is_restored_generator
+        loader.is_foreign = self._is_foreign
+        loader.is_edited = self._is_foreign or saved.input_crc != self._input_crc
+        return loader
+
+    def _load_objects(self) -> None:
+        saved, self._pending = self._pending, None
+        assert saved
+        loader, self._loader = self._loader or self._create_loader(saved), None
+        loader.reference = self._latest if self._record.loop_count > saved.loop_count else None
+        if saved.rates:
+            self._schedule.seek_step(saved.rates[0])
+        if saved.objects:
+            self._load_snapshot(loader, saved.objects, not saved.earlier_objects)
+        elif not self._is_foreign:
+            frames, model = self._list_frames()[::-1], self._local_state.model
+            for name in load_named_variables(saved, loader.is_edited, frames, model):
+                self._report_difference(name, "was not saved by the earlier release")
+        self._schedule.restore_rates(None if loader.is_edited else saved.rates)
+        for path in () if self._is_foreign else saved.missed_paths:
+            self._report_difference(path, "had changed in too few values to be seen")
+        self._loaders.load_states({} if self._is_foreign else saved.random_states)
+        self._graph.take_snapshot(self._list_frames())
+        self._graph.has_carried_change = saved.has_carried_change or bool(saved.values)
+
+    def _load_snapshot(
+        self, loader: GraphLoader, objects: dict[str, Any], is_first_load: bool = True
+    ) -> None:
+        """The entries of `state` keep what their own `load_state_dict` has given them."""
+        user_values, frames = self._local_state.copy_user_values()(), self._list_frames()
+        loader.batch_ids = set(map(id, self._batch_parts))
+        loader.load_snapshot(objects, frames)
+        self._local_state.restore_user_values(*user_values)
+        is_in_next = dis.opname[frames[-1].f_code.co_code[frames[-1].f_lasti]] != "FOR_ITER"
+        if is_in_next and is_first_load:
+            self._replaced_integers = list(loader.replaced_integers)
+
+    def _check_loop_variables(self, snapshot: Snapshot) -> None:
+        """A `for` loop around `next(batches)` assigns its own next index, and not the restored."""
+        candidates, self._replaced_integers = self._replaced_integers, []
+        for path, name, earlier, restored in candidates if self._graph.step < 3 else ():
+            scope = self._graph.frames.get(path) or self._graph.scopes[path]
+            value = scope.get_content(snapshot.version).get(name)
+            if value == restored:
+                self._replaced_integers.append((path, name, earlier, restored))
+            elif value == earlier + 1 < restored:
+                self._add_difference(
+                    name,
+                    f"loop variable {name} counts from {earlier} again instead of from {restored}. "
+                    "Count in a `while` loop, or loop over iterate_batches",
+                )
+
+    def _report_difference(self, path: str, problem: str) -> None:
+        self._add_difference(path, f"{_format_path(path)} {problem}. {_REMEDY}")
+
+    def _add_difference(self, path: str, description: str) -> None:
+        if path not in self._record.differences:
+            differences = self._record.differences | {path: description}
+            self._record = dataclasses.replace(self._record, differences=differences)
+            message = f"after a restore, the script's {description}"
             self._emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
 
-    def generate_frames(self) -> Iterator[tuple[FrameType, int]]:
-        return generate_frames(self.outermost_code)
+    def _list_frames(self) -> list[FrameType]:
+        return list(generate_frames(self.outermost_code))[::-1]
 
-    def _read_values(self) -> dict[str, str]:
-        values = self._find_slots()
-        self._saved_values = self._values.save_values(self._slots, self._loop_count)
-        for name in self._counter_names & self._saved_values.values.keys():
-            if (slot := self._slots[name]).may_be_guard and type(slot.value) is int:
-                self._add_value(values, name, slot.value, CarriedVariable((), Store.CUMULATIVE))
-        return self._describe_slots(()) | values
 
-    def _find_slots(self) -> dict[str, str]:
-        """Set `_slots`, and return a description of each variable that the loops assign."""
-        values: dict[str, str] = {}
-        has_objects, self._slots = False, {}
-        objects: dict[AccessPath, ObjectState] = {}
-        argument_slots = []
-        branch_results: list[tuple[FrameType, str]] = []
-        rate_variables = self._schedule.list_variables()
-        rates = frozenset((ASSIGNED, *key.split()[0].split(".")) for key in rate_variables)
-        for frame, line in self.generate_frames():
-            sinks = self._sinks.get(frame.f_code, Sinks())
-            location = frame.f_code.co_filename, line
-            carried = find_carried_variables(*location, rates)
-            names = find_branch_results(*location, frozenset(item.path for item in carried))
-            branch_results += [(frame, name) for name in sorted(names)]
-            for variable in carried:
-                name = ".".join(map(str, variable.path))
-                value, modulus = self._resolve_path(frame, variable.path), variable.modulus
-                if isinstance(modulus, tuple):
-                    modulus = self._resolve_path(frame, modulus)
-                if modulus and isinstance(value, int) and isinstance(modulus, int):
-                    name, value = f"{name} % {modulus}", value % modulus
-                self._add_value(values, name, value, variable)
-                self._add_variable_slot(frame, variable.path)
-            inputs = frozenset[AccessPath]()
-            if not has_objects:
-                inputs = find_step_inputs(*location, sinks.of_steps)
-                paths = find_step_inputs(*location, rates)
-                others = {path for path in inputs if str(path[0]) not in sinks.schedulers}
-                objects |= self._find_objects(frame, paths | others)
-                has_objects = bool(paths)
-                for path in paths:
-                    self._add_variable_slot(frame, path)
-            for path in find_loop_results(*location):
-                self._add_variable_slot(frame, path, _RESULT_GROUP)
-            # A sink's argument may be only logged, so it must not prevent any other restore.
-            arguments = find_carried_variables(*location, sinks.of_steps | sinks.of_results)
-            step_arguments = find_carried_variables(*location, sinks.of_steps)
-            step_paths = inputs | {variable.path for variable in step_arguments}
-            totals = {item.path for item in arguments if item.store is Store.CUMULATIVE}
-            for path in step_paths | {variable.path for variable in arguments}:
-                # The totals and lists of an epoch describe the same batches, so they are one group.
-                is_list = isinstance(self._resolve_path(frame, path), list | dict | deque)
-                name = "of an epoch" if is_list or path not in step_paths else str(path[0])
-                argument_slots.append((frame, path, f"argument {name}", path in totals))
-            self._counter_names.update(
-                ".".join(map(str, variable.path))
-                for variable in step_arguments
-                if variable.store is Store.CUMULATIVE
-            )
-            for path in self._loop_targets.get(frame.f_code, ()):
-                if type(value := self._resolve_path(frame, path)) is int:
-                    variable = CarriedVariable(path, Store.CUMULATIVE)
-                    self._add_value(values, f"loop variable {path[-1]}", value, variable)
-        # A caller's variable of the same name precedes an argument.
-        for frame, path, group, is_total in argument_slots:
-            self._add_variable_slot(frame, path, group, is_argument=True, is_cumulative=is_total)
-        self._objects = objects or self._objects
-        for item in self._list_objects():
-            for name, (owner, keys) in item.attributes.items():
-                value = functools.reduce(get_member, keys, owner)
-                self._add_value(values, name, value, CarriedVariable(keys, Store.CUMULATIVE))
-            for name, module in item.modules.items():
-                self._add_value(values, name, module, CarriedVariable((), Store.CUMULATIVE))
-            for name, owner, keys in item.inputs:
-                self._add_slot(name, Slot(owner, lambda _: None, name), keys)
-        for name, (value, assign) in rate_variables.items():
-            self._slots[name] = Slot(value, assign)
-            self._variables[name] = CarriedVariable((name,), Store.CUMULATIVE)
-        # These are last and in groups of their own, so that they prevent no other restore.
-        self._branch_names = set()
-        for frame, name in branch_results:
-            if name not in self._slots and not self._is_managed(value := get_variable(frame, name)):
-                assign = functools.partial(set_variable, frame, name)
-                self._slots[name] = Slot(value, assign, f"branch result {name}", is_result=True)
-                self._branch_names.add(name)
-        return values
+def _format_path(path: str) -> str:
+    path = path.removeprefix("__main__.").removeprefix("<run_path>.").rpartition("<locals>.")[2]
+    return path.replace("._modules['", "['")
 
-    def _describe_slots(self, other_names: Collection[str]) -> dict[str, str]:
-        slots = {key: slot for key, slot in self._slots.items() if key not in self._branch_names}
-        descriptions = self._values.describe_aliases(slots, other_names)
-        self._alias_names.update(descriptions)
-        descriptions |= self._values.describe_values(slots, self._saved_values, other_names)
-        for name in self._branch_names & self._slots.keys():
-            if self._values.has_unsaved_change(name, self._saved_values):
-                descriptions[name] = "a later value"
-            elif name in other_names:
-                descriptions[name] = "its initial value"
-        for name in descriptions:
-            self._variables.setdefault(name, CarriedVariable((name,), Store.ASSIGNMENT))
-        return descriptions
 
-    def _add_variable_slot(
-        self,
-        frame: FrameType,
-        path: AccessPath,
-        group: str = "",
-        is_argument: bool = False,
-        is_cumulative: bool = False,
-    ) -> None:
-        assign = functools.partial(set_variable, frame, path[0])
-        value = get_variable(frame, path[0])
-        slot = Slot(value, assign, group, bool(group), is_argument, is_cumulative)
-        self._add_slot(str(path[0]), slot, path[1:])
-
-    def _add_slot(self, name: str, slot: Slot, keys: AccessPath) -> None:
-        """Add the last value along `keys` that can be assigned, unless a restore sets it anyway."""
-        for key in keys:
-            owner = slot.value
-            if self._is_managed(owner):
-                return
-            member, default = get_member(owner, key), getattr(type(owner), str(key), ...)
-            if member is ... and not (callable(default) or hasattr(default, "__get__")):
-                has_attributes = hasattr(owner, "__dict__") and not isinstance(owner, Tensor)
-                if not (isinstance(owner, dict) or has_attributes):
-                    break
-                member = default  # The script may assign it later.
-            elif member is ... or isinstance(owner, tuple):
-                break
-            name = f"{name}.{key}"
-            slot = slot._replace(value=member, assign=functools.partial(_set_member, owner, key))
-        else:  # The script passes the whole object on.
-            is_member = slot.group not in ("", _RESULT_GROUP) and not slot.group.startswith(
-                "argument "
-            )
-            if not (is_member or callable(slot.value) or self._is_managed(slot.value)):
-                for key in list(get_record_attributes(slot.value)):
-                    self._add_slot(name, slot._replace(group=name), (key,))
-        # An attribute such as `model.auxiliary_loss` comes from the step's own forward pass.
-        is_output = "." in name and type(slot.value) is Tensor and slot.value.grad_fn is not None
-        if not (is_output or self._is_managed(slot.value)):
-            self._slots.setdefault(name, slot)
-
-    def _is_managed(self, value: object) -> bool:
-        is_own = type(value).__module__.startswith("ltps.torch")
-        is_listed = id(value) in self._restored_ids or id(value) in self._buffer_ids
-        return is_own or is_listed or isinstance(value, LRScheduler | Optimizer)
-
-    def _find_sinks(self) -> None:
-        frames = [frame for frame, _ in self.generate_frames()]
-        known_ids = {id(frame.f_locals.get("self")) for frame in frames}
-        optimizers, scope = self._schedule.optimizers, frames[0].f_globals if frames else {}
-        self._sinks = {item.f_code: find_sinks(item, optimizers, known_ids) for item in frames}
-        self._schedulers = []
-        for sinks in reversed(self._sinks.values()):
-            for name, item in sinks.schedulers.items():
-                if not (id(item) in known_ids or self._is_managed(item)):
-                    known_ids.add(id(item))
-                    self._schedulers.append(
-                        ObjectState(name, item, ("optimizer",), self._model, scope)
-                    )
-
-    def _list_objects(self) -> list[ObjectState]:
-        return [*self._objects.values(), *self._schedulers]
-
-    def _find_objects(
-        self, frame: FrameType, paths: frozenset[AccessPath]
-    ) -> dict[AccessPath, ObjectState]:
-        objects = {}
-        for path in paths:
-            name, root = str(path[0]), get_variable(frame, path[0])
-            if (item := self._objects.get(path)) is None or item.root is not root:
-                item = ObjectState(name, root, path[1:], self._model, frame.f_globals)
-            objects[path] = item
-        return objects
-
-    def _add_value(
-        self, values: dict[str, str], name: str, value: object, variable: CarriedVariable
-    ) -> None:
-        description = None
-        if isinstance(value, Iterator):
-            description = self._describe_iterator(name, value, variable.store)
-        elif isinstance(value, nn.Module):
-            description = (
-                f"a {type(value).__name__}" if variable.path else self._describe_module(value)
-            )
-        elif variable.store is Store.ELEMENT:
-            description = _describe_value(value) if isinstance(value, Tensor | np.ndarray) else None
-        elif variable.store is not Store.ZIP:
-            description = _describe_value(value)
-        if description:
-            values.setdefault(name, description)
-            self._variables[name] = variable
-
-    def _describe_iterator(self, name: str, iterator: Iterator[Any], store: Store) -> str | None:
-        """Its position is unknown, so this counts the steps that it has existed for."""
-        if store < Store.ZIP or id(iterator) in self._batch_iterator_ids | self._restored_ids:
-            return None
-        if name not in self._iterators or self._iterators[name].iterator is not iterator:
-            self._iterators[name] = _FirstSight(iterator, self._step_count)
-        step_count = self._ended_loop_step_count if store is Store.ZIP else self._step_count
-        return f"read for {max(step_count - self._iterators[name].step_count, 0)} steps"
-
-    def _describe_module(self, module: nn.Module) -> str:
-        samples = []
-        for tensors in module.parameters(), module.buffers():
-            own = [item for item in tensors if id(item) not in self._model_parameter_ids]
-            samples += own[:: 1 + len(own) // _MODULE_SAMPLE_SIZE]
-        descriptions = [
-            _describe_value(item.data) for item in samples if type(item) in (Tensor, nn.Parameter)
-        ]
-        return f"a module with checksum {zlib.crc32(ascii(descriptions).encode()):08x}"
-
-    def _resolve_path(self, frame: FrameType, path: AccessPath) -> Any:
-        """Run no code of the script. Return Ellipsis for an unknown or a restored value."""
-        value = get_variable(frame, path[0])
-        for key in path[1:]:
-            if id(value) in self._restored_ids:
-                return ...
-            value = get_member(value, key)
-        return ... if id(value) in self._restored_ids else value
+def _is_copy(tensor: Tensor, weights: list[Tensor]) -> bool:
+    values = tensor.detach().flatten()
+    is_vector = len(values) == sum(map(len, weights)) and len(weights) > 1
+    candidates = [torch.cat(weights)] if is_vector else weights
+    return any(item.dtype == values.dtype and item.equal(values) for item in candidates)
 
 
 def _is_wrapper(frame: FrameType) -> bool:
-    """Return whether it is an installed generator, such as tqdm's, whose options select a line."""
+    """Return whether it is an installed generator, whose options may select a line."""
     is_generator = bool(frame.f_code.co_flags & inspect.CO_GENERATOR)
     return is_generator and not is_script_module(frame.f_globals.get("__name__"))
-
-
-def _set_member(owner: Any, key: Any, value: object) -> None:
-    if isinstance(owner, list | dict):
-        owner[key] = value
-    elif isinstance(owner, nn.Module):
-        setattr(owner, key, value)
-    else:
-        vars(owner)[key] = value
-
-
-def _describe_value(value: object) -> str | None:
-    if type(value) is Tensor or type(value) is np.ndarray:
-        try:
-            items = value.reshape(-1)
-            items = items[:: 1 + len(items) // _SAMPLE_SIZE]
-            if isinstance(items, Tensor):
-                items = (items.float() if items.dtype is torch.bfloat16 else items).numpy(
-                    force=True
-                )
-        except (RuntimeError, TypeError):  # The tensor is sparse or nested, or has no values.
-            return None
-        if items.dtype.hasobject:
-            return None
-        if len(items) != 1:
-            return f"an array with checksum {zlib.crc32(items.tobytes()):08x}"
-        value = items.item()
-    if type(value) is tuple:
-        return f"({', '.join(_describe_value(item) or '...' for item in value[:_MAX_TEXT_LENGTH])})"
-    if isinstance(value, float | np.floating):
-        return f"{value:.6g}"
-    if isinstance(value, int | np.integer | str | None):
-        return repr(value)[:_MAX_TEXT_LENGTH]
-    return f"of length {len(value)}" if isinstance(value, list | set | dict | deque) else None

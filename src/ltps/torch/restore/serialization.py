@@ -3,6 +3,7 @@
 import contextlib
 import enum
 import functools
+import re
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from typing import Any
@@ -29,8 +30,11 @@ class _Tag(enum.IntEnum):
     NUMPY_SCALAR = 10
     TENSOR_BYTES = 11
     """For a dtype that safetensors lacks, such as complex128."""
+    SURROGATES = 12
+    """A string that is not valid UTF-8, such as a file's name."""
 
 
+_SCALAR_TYPES = frozenset([type(None), bool, float, str, bytes])
 _COLLECTIONS: dict[int, Any] = {_Tag.LIST: list, _Tag.TUPLE: tuple, _Tag.SET: set}
 _MAPPINGS: dict[int, Any] = {_Tag.DICT: dict, _Tag.ORDERED_DICT: OrderedDict, _Tag.COUNTER: Counter}
 _CONTAINER_TAGS = {container: tag for tag, container in (_COLLECTIONS | _MAPPINGS).items()}
@@ -76,6 +80,10 @@ def _is_safetensors_dtype(dtype: torch.dtype) -> bool:
 
 def _build_tree(value: Any, path: str) -> Any:
     """Return a MessagePack scalar, or a list that starts with a tag."""
+    if type(value) is str and not value.isascii() and re.search("[\ud800-\udfff]", value):
+        return [_Tag.SURROGATES, value.encode(errors="surrogatepass")]
+    if type(value) in _SCALAR_TYPES or (type(value) is int and value.bit_length() <= 63):
+        return value
     if isinstance(value, torch.Tensor) and _is_safetensors_dtype(value.dtype):
         return [_Tag.TENSOR, value.detach().clone()]
     if isinstance(value, torch.Tensor):
@@ -84,10 +92,8 @@ def _build_tree(value: Any, path: str) -> Any:
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
         array_tag = _Tag.ARRAY if isinstance(value, np.ndarray) else _Tag.NUMPY_SCALAR
         return [array_tag, value.dtype.str, value.shape, value.tobytes()]
-    if type(value) is int and value.bit_length() > 63:
+    if type(value) is int:
         return [_Tag.BIG_INTEGER, hex(value)]
-    if value is None or type(value) in (bool, int, float, str, bytes):
-        return value
     if type(value) is deque:
         return [_Tag.DEQUE, _build_tree(list(value), path), value.maxlen]
     tag = _CONTAINER_TAGS.get(type(value))
@@ -97,7 +103,7 @@ def _build_tree(value: Any, path: str) -> Any:
             for key, item in list(value.items())
         ]
         return [tag, *items]
-    if tag in _COLLECTIONS and set(map(type, value)) <= {float, str}:
+    if tag in _COLLECTIONS and _has_only_numbers(value):
         return [tag, *value]  # A history of losses grows long, and is copied at every step.
     if tag in _COLLECTIONS:
         members = enumerate(list(value))  # Another thread may change a script's variable.
@@ -106,6 +112,11 @@ def _build_tree(value: Any, path: str) -> Any:
         f"{path} has type {type(value).__name__}, which a checkpoint cannot hold; use numbers, "
         "strings, bytes, tensors, NumPy arrays, lists, tuples, sets and dicts"
     )
+
+
+def _has_only_numbers(items: Any) -> bool:
+    types = set(map(type, items))
+    return types <= {float} or (types == {int} and max(map(abs, items)).bit_length() <= 63)
 
 
 def _parse_tree(tree: Any) -> Any:
@@ -119,6 +130,8 @@ def _parse_tree(tree: Any) -> Any:
         case [_Tag.ARRAY | _Tag.NUMPY_SCALAR as tag, dtype, shape, data]:
             array = np.frombuffer(data, dtype).reshape(shape).copy()
             return array if tag == _Tag.ARRAY else array[()]
+        case [_Tag.SURROGATES, data]:
+            return data.decode(errors="surrogatepass")
         case [_Tag.BIG_INTEGER, digits]:
             return int(digits, 16)
         case [_Tag.DEQUE, items, max_length]:

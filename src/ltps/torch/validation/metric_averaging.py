@@ -44,9 +44,7 @@ class MetricAverager:
     def begin_averaging(self) -> None:
         """A mean needs the call of every worker, so none may miss this part of the script."""
         steps = self._steps
-        if self._state.source is None:
-            steps.has_averaged_before_loop = True
-        elif steps.is_interrupted() and not steps.is_finished:
+        if self._state.source and steps.is_interrupted() and not steps.is_finished:
             steps.restart_if_rolled_back()
             self._client.restart_script()  # Its `trainer.step()` has returned in a new generation.
         steps.require_sequential_steps(

@@ -1,0 +1,246 @@
+"""Whatever a script changes is restored, however the value reaches a later step."""
+
+import pytest
+
+from tests.support.scripts import (
+    SINGLE_WORKER,
+    assert_resume_equals_pytorch,
+    wait_for_exit,
+    write_job,
+)
+from tests.training.test_epoch_decisions import train_script
+
+pytestmark = pytest.mark.usefixtures("frozen_heap")
+
+INITIAL_LOSS = """
+model = UseCounts(1)
+with Trainer(model, SGD(model.parameters(), 0.1)) as trainer:
+    initial_loss = (model.counts - 2).square().item()
+    for _ in trainer.iterate_batches(range(10)):
+        trainer.minimize_loss((model.counts - 2).square() / initial_loss)
+"""
+
+
+def test_resume_keeps_a_value_that_the_initial_weights_gave(jobs):
+    assert_resume_equals_pytorch(jobs, INITIAL_LOSS, [6])
+
+
+UPDATED_GROUP = """
+count = 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        for group in optimizer.param_groups:
+            group.update(lr=0.5**count)
+        train_batch(batch)
+        count += 1
+"""
+ONE_TIME_CHANGE = """
+state, is_late = {"weight": 1.0}, False
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and not is_late:
+            is_late = True
+            state["weight"] /= 2
+        (state["weight"] * model.bias).backward()
+        train_batch(state["weight"])
+"""
+RARE_ARGUMENT = """
+import operator
+
+weight = 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        operator.call(lambda _, value: train_batch(value), trainer, weight)
+        if batch == 2:
+            weight /= 2
+"""
+INTEGER_MILESTONES = """
+criterion, passed_steps, weight = torch.nn.HuberLoss(), set(), 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if batch >= 2 and 2 not in passed_steps:
+            passed_steps.add(2)
+            weight = 0.5
+            vars(criterion).update(delta=0.1)
+        (loss := weight * criterion(model(torch.zeros(1)), torch.ones(1))).backward()
+        train_batch(loss.item())
+"""
+TOTAL_BESIDE_LONG_LIST = """
+class Scorer(torch.nn.Module):
+    score = None
+
+    def set_score(self, total, predictions):
+        self.score = total
+
+scorer = Scorer()
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        total, predictions = 0.0, []
+        for batch in trainer.iterate_batches(range(7)):
+            train_batch(scorer.score)
+            total += batch
+            predictions.extend([batch] * 400)
+        scorer.set_score(total, predictions)
+"""
+TOTALS_READ_THROUGH_VALUES = """
+def train_epoch(score):
+    totals = {"loss": 0.0}
+    for batch in trainer.iterate_batches(range(7)):
+        train_batch(score)
+        totals["loss"] += batch
+    return sum(totals.values())
+
+score = None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        score = train_epoch(score)
+"""
+NESTED_TOTALS = """
+from collections import defaultdict
+
+def train_epoch(split="train", name="loss"):
+    totals = {totals}
+    for batch in trainer.iterate_batches(range(7)):
+        train_batch(batch)
+        totals{keys} += batch
+    return totals
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        optimizer.param_groups[0]["lr"] = train_epoch()["train"]["loss"]
+"""
+TENSOR_GRADIENT = """
+offset, count = torch.zeros(1, requires_grad=True), 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        count += 1
+        (count * (offset + model.bias)).backward()
+        train_batch(offset.item())
+        offset.data += offset.grad
+        offset.grad = None
+"""
+REPLACED_BEST_WEIGHTS = """
+best_score, best_weights = -1.0, None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(4):
+        for batch in trainer.iterate_batches(range(4)):
+            train_batch(batch)
+        if trainer.is_skipping:
+            continue
+        if epoch <= best_score:
+            break
+        if epoch > best_score:
+            best_score, best_weights = float(epoch), torch.ones(20_000)
+print(best_weights.sum())
+"""
+PARTNER_TOTAL = """
+def train_epoch():
+    correct_count = count = 0
+    for batch in trainer.iterate_batches(range(9)):
+        train_batch(batch)
+        correct_count += 1
+        count += 1
+    assert correct_count == count
+    return count
+
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    train_epoch()
+"""
+RING_BUFFER = """
+class Network(torch.nn.Linear):
+    pointer = 0
+
+    def forward(self, value):
+        self.queue[self.pointer : self.pointer + 1] = value
+        self.pointer = (self.pointer + 1) % 3
+        return self.bias + self.queue[0]
+
+model = Network(1, 1)
+model.register_buffer("queue", torch.zeros(3))
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        (loss := model(batch)).backward()
+        train_batch(loss.item())
+"""
+LOCAL_ACCUMULATION = """
+other = torch.nn.Linear(1, 1)
+state = {"other": other, "optimizer": torch.optim.SGD(other.parameters(), 0.1)}
+with ltps.torch.Trainer(model, optimizer, state=state) as trainer:
+    for batch in trainer.iterate_batches(range(12)):
+        other.bias.backward()
+        if batch % 4 == 3:
+            state["optimizer"].step()
+            state["optimizer"].zero_grad()
+        train_batch(other.bias.item())
+"""
+RECURRENT_STATE = """
+class Network(torch.nn.Linear):
+    def forward(self, value):
+        hidden = torch.tensor(value) + (0 if self.hidden is None else self.hidden[0])
+        self.hidden = hidden, hidden
+        return self.bias + hidden
+
+model = Network(1, 1)
+optimizer = torch.optim.SGD(model.parameters(), 1.0)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(2):
+        model.hidden = None
+        for batch in trainer.iterate_batches(range(5)):
+            (loss := model(batch)).backward()
+            train_batch(loss.item())
+"""
+FIRST_STEP_BRANCH = """
+import operator
+
+count, start_time = 0, None
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(9)):
+        if count == 0:
+            start_time = 1.0
+        train_batch(batch)
+        operator.call(lambda *_: None, trainer, count := count + 1)
+        assert start_time
+"""
+SCRIPTS = {
+    "updated_group": UPDATED_GROUP,
+    "one_time_change": ONE_TIME_CHANGE,
+    "rare_argument": RARE_ARGUMENT,
+    "integer_milestones": INTEGER_MILESTONES,
+    "total_beside_long_list": TOTAL_BESIDE_LONG_LIST,
+    "totals_read_through_values": TOTALS_READ_THROUGH_VALUES,
+    "tensor_gradient": TENSOR_GRADIENT,
+    "replaced_best_weights": REPLACED_BEST_WEIGHTS,
+    "partner_total": PARTNER_TOTAL,
+    "ring_buffer": RING_BUFFER,
+    "local_accumulation": LOCAL_ACCUMULATION,
+    "recurrent_state": RECURRENT_STATE,
+    "first_step_branch": FIRST_STEP_BRANCH,
+    "nested_defaultdict": NESTED_TOTALS.format(
+        totals="defaultdict(lambda: defaultdict(float))", keys='["train"]["loss"]'
+    ),
+    "computed_keys": NESTED_TOTALS.format(totals='{"train": {"loss": 0.0}}', keys="[split][name]"),
+}
+
+
+@pytest.mark.parametrize("script", SCRIPTS.values(), ids=list(SCRIPTS))
+def test_restore_trains_the_same_steps_without_a_warning(tmp_path, script):
+    expected = train_script(tmp_path, script, {})
+    for faults in {5: "preemption"}, {7: "step_count"}, {5: "checkpoint", 7: "rollback"}:
+        assert train_script(tmp_path, script, faults) == expected, faults
+
+
+LOOP_VARIABLE_SCRIPT = """
+model = UseCounts(4)
+with Trainer(model, SGD(model.parameters(), lr=1.0)) as trainer:
+    for batch in trainer.iterate_batches(lambda partition, step: torch.tensor([step % 4])):
+        trainer.minimize_loss(model(batch))
+assert "FAILS" not in os.environ
+print("last batch:", batch)
+"""
+
+
+def test_rerun_of_the_final_code_has_the_loop_variable(jobs):
+    job_file = write_job(jobs, LOOP_VARIABLE_SCRIPT, SINGLE_WORKER | {"job.step_count": 4})
+    wait_for_exit(jobs.start_job(job_file, environment={"FAILS": "1"}), 120, 1)
+    wait_for_exit(jobs.start_job(job_file, "--resume"), 120)
