@@ -85,8 +85,9 @@ def test_rows_of_a_slot_range_are_numbered_by_id_and_by_slot(segment, row_count,
     np.testing.assert_equal(rows.list_ids(), ids)
     np.testing.assert_equal(rows.find_rows(ids), np.arange(len(ids)))
     middle, expected = len(ids) // 3, ids[slots[ids].argsort(kind="stable")]
-    np.testing.assert_equal(rows.list_ids_by_slot(0, middle), expected[:middle])
-    np.testing.assert_equal(rows.list_ids_by_slot(middle, rows.count), expected[middle:])
+    np.testing.assert_equal(rows.list_ids_by_slot(), expected)
+    np.testing.assert_equal(ids[rows.find_rows_by_slot(0, middle)], expected[:middle])
+    np.testing.assert_equal(ids[rows.find_rows_by_slot(middle, rows.count)], expected[middle:])
     for other_id in (-1, np.flatnonzero(~is_member)[0], row_count):
         with pytest.raises(IndexError):
             rows.find_rows(np.array([other_id]))

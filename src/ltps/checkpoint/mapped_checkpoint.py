@@ -89,25 +89,22 @@ class MappedCheckpoint:
             )
         ids_name = f"{segment}.{IDS}"
         if not any(ids_name in part for part in self._parts):
-            slots, sizes = np.concatenate(indexes).T
-            slot_starts = np.zeros(SLOT_COUNT, np.min_scalar_type(target.row_count))
-            slot_starts[slots] = sizes.cumsum() - sizes
-            return lambda ids: _locate_positions(
-                starts, slot_starts[compute_slots(segment, ids)] + compute_slot_ranks(ids)
-            )
+            return _create_slot_locator(segment, indexes)
         positions = np.empty(target.row_count, np.min_scalar_type(target.row_count))
         for part, index, start in zip(self._parts, indexes, starts, strict=False):
             if ids_name in part:
                 ids = part[ids_name].get_array()
             else:
                 rows = SlotRows(segment, target.row_count, get_index_slots(index))
-                ids = rows.list_ids_by_slot(0, rows.count)
+                ids = rows.list_ids_by_slot()
             positions[ids] = start + np.arange(len(ids))
         return lambda ids: _locate_positions(starts, positions[ids].astype(np.int64))
 
     def _open_columns(self, store_name: str, locate_rows: _Locator) -> ColumnReaders:
         def read_rows(arrays: list[np.ndarray], rows: Ids) -> np.ndarray:
             shards, local_rows = locate_rows(rows)
+            if len(shards) and shards.min() == shards.max():
+                return arrays[shards[0]][local_rows]
             values = np.empty((len(rows), *arrays[0].shape[1:]), arrays[0].dtype)
             order, sizes = shards.astype(np.uint16).argsort(kind="stable"), np.bincount(shards)
             stops = sizes.cumsum()
@@ -123,6 +120,19 @@ class MappedCheckpoint:
             for store, _, column in self._tensor_names
             if store == store_name and column not in omitted
         }
+
+
+def _create_slot_locator(segment: int, indexes: list[np.ndarray]) -> _Locator:
+    """Locate rows without memory per row. Each slot must be whole in one part."""
+    shards, starts = np.zeros(SLOT_COUNT, np.int64), np.zeros(SLOT_COUNT, np.int64)
+    for shard, (slots, sizes) in enumerate(index.T for index in indexes):
+        shards[slots], starts[slots] = shard, sizes.cumsum() - sizes
+
+    def locate_rows(ids: Ids) -> tuple[Ids, Ids]:
+        slots = compute_slots(segment, ids)
+        return shards.take(slots), starts.take(slots) + compute_slot_ranks(ids)
+
+    return locate_rows
 
 
 def _locate_positions(part_starts: Ids, positions: Ids) -> tuple[Ids, Ids]:

@@ -7,6 +7,7 @@ every row and column. A *patch*, which carries the changes of a live shard or a 
 any of them, and may cover only a row's first values.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -44,23 +45,27 @@ class _Destination:
     """Those of some consecutive rows of a block that belong to one state."""
 
     state: ShardState
-    source_rows: Ids | None
-    """Sorted; None for all of them."""
+    source_rows: Ids | slice
+    """Sorted."""
     rows: Ids
     """The rows in the state's store."""
 
     def select_window(self, window: slice) -> "_Destination":
-        if self.source_rows is None:
-            return _Destination(self.state, None, self.rows[window])
+        """A slice as `source_rows` must cover all rows."""
+        if isinstance(self.source_rows, slice):
+            return _Destination(self.state, self.source_rows, self.rows[window])
         start, stop = self.source_rows.searchsorted((window.start, window.stop))
         source_rows = self.source_rows[start:stop] - window.start
         return _Destination(self.state, source_rows, self.rows[start:stop])
 
     def write_rows(self, store_name: str, column: str, values: np.ndarray) -> None:
-        if self.source_rows is not None:
-            values = values.take(self.source_rows, axis=0)
+        values = values[self.source_rows]
         target = self.state.stores[store_name].columns[column]
-        (target[:, : values.shape[1]] if values.ndim == 2 else target)[self.rows] = values
+        if values.shape[1:] != target.shape[1:]:
+            target[self.rows, : values.shape[1]] = values
+        else:  # NumPy scatters opaque items several times faster than the rows of a matrix.
+            row_type = np.dtype((np.void, target.itemsize * math.prod(target.shape[1:])))
+            target.reshape(-1).view(row_type).put(self.rows, values.reshape(-1).view(row_type))
 
 
 @dataclass
@@ -198,10 +203,19 @@ class PartLoader:
             return _Block(len(ids), block.locate_window)
         rows = SlotRows(segment, row_count, get_index_slots(self._index))
         if any(isinstance(state.stores[store_name], KeyedRowStore) for state in self._states):
-            return self._locate_block(store_name, rows.list_ids_by_slot(0, rows.count))
+            return self._locate_block(store_name, rows.list_ids_by_slot())
 
         def locate_window(window: slice) -> list[_Destination]:
-            return self._locate_ids(store_name, rows.list_ids_by_slot(window.start, window.stop))
+            destinations = []
+            for state in self._states:
+                own_rows = state.default_rows[segment]
+                first, last = map(rows.get_position, (own_rows.slots.start, own_rows.slots.stop))
+                if (start := max(first, window.start)) < (stop := min(last, window.stop)):
+                    offset = own_rows.get_position(rows.slots.start) - first
+                    local_rows = own_rows.find_rows_by_slot(start + offset, stop + offset)
+                    source_rows = slice(start - window.start, stop - window.start)
+                    destinations.append(_Destination(state, source_rows, local_rows))
+            return destinations
 
         return _Block(rows.count, locate_window)
 
@@ -230,5 +244,5 @@ class PartLoader:
                 rows = state.default_rows[segment].find_rows(own_ids)
             # The last row of a legacy block may be padding, which `ids` omit.
             is_whole = len(own_ids) == len(ids) and not self._is_legacy
-            destinations.append(_Destination(state, None if is_whole else source_rows, rows))
+            destinations.append(_Destination(state, slice(None) if is_whole else source_rows, rows))
         return destinations

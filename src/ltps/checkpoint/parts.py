@@ -81,7 +81,7 @@ def _read_by_position(
     rows: SlotRows, read_rows: Callable[[Ids], np.ndarray], positions: Ids
 ) -> np.ndarray:
     """`positions` are consecutive."""
-    return read_rows(rows.find_rows(rows.list_ids_by_slot(positions[0], positions[-1] + 1)))
+    return read_rows(rows.find_rows_by_slot(positions[0], positions[-1] + 1))
 
 
 def list_default_placements(layout: Layout, sites: Sequence[str]) -> list[PartPlacement]:

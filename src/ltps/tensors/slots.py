@@ -107,9 +107,27 @@ class SlotRows:
         sizes = np.bincount(last_slots, minlength=SLOT_COUNT)[self.slots.start : self.slots.stop]
         return run_count + sizes
 
-    def list_ids_by_slot(self, start: int, stop: int) -> Ids:
-        """Return the ids at the positions from `start` to `stop`, which is at most `count`."""
-        return _list_ids_by_slot(self._segment, self.slots.start, self.slot_sizes, start, stop)
+    def get_position(self, slot: int) -> int:
+        """Return the number of rows in lower slots."""
+        return int(self.slot_sizes[: max(slot - self.slots.start, 0)].sum())
+
+    def find_rows_by_slot(self, start: int, stop: int) -> Ids:
+        """Return the local rows at the positions from `start` to `stop` (at most `count`)."""
+        return _find_rows_by_slot(
+            self._ranks, self._first_ranks, self.slots.start, self.slot_sizes, start, stop
+        )
+
+    def list_ids_by_slot(self) -> Ids:
+        """Return the id at each position."""
+        return self.list_ids(self.find_rows_by_slot(0, self.count))
+
+    @functools.cached_property
+    def _first_ranks(self) -> _PhaseTable:
+        """By run: the rank of its first phase."""
+        first_slots = compute_slots(
+            self._segment, np.arange(0, self._segment_row_count, SLOT_COUNT)
+        )
+        return self._ranks[first_slots * _INVERSE_MULTIPLIER & _MASK]
 
 
 def compute_slot_ranks(ids: Ids) -> Ids:
@@ -165,13 +183,19 @@ def _list_ids(segment: int, ranks: _PhaseTable, phases: _PhaseTable, local_rows:
     return ids
 
 
-@njit(int64[::1](int64, int64, READ_ONLY_IDS, int64, int64), cache=True, nogil=True)
-def _list_ids_by_slot(segment: int, first_slot: int, sizes: Ids, start: int, stop: int) -> Ids:
-    ids, position = np.empty(stop - start, np.int64), 0
+@njit(
+    int64[::1](_PHASE_TABLE, _PHASE_TABLE, int64, int64[::1], int64, int64), cache=True, nogil=True
+)
+def _find_rows_by_slot(
+    ranks: _PhaseTable, first_ranks: _PhaseTable, first_slot: int, sizes: Ids, start: int, stop: int
+) -> Ids:
+    local_rows, position = np.empty(stop - start, np.int64), 0
     for index, size in enumerate(sizes):
-        phase = (first_slot + index) * _INVERSE_MULTIPLIER
-        for run in range(max(start - position, 0), min(stop - position, size)):
-            offset = phase - _get_first_phase(segment, run) & _MASK
-            ids[position + run - start] = run << _SLOT_BITS | offset
+        rank = ranks[(first_slot + index) * _INVERSE_MULTIPLIER & _MASK]
+        first_run = max(start - position, 0)
+        sources, targets = first_ranks[first_run:], local_rows[position + first_run - start :]
+        for offset in range(min(stop - position, size) - first_run):
+            run = first_run + offset + (rank < sources[offset])
+            targets[offset] = run * len(sizes) + rank - sources[offset]
         position += size
-    return ids
+    return local_rows
