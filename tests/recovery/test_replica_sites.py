@@ -1,5 +1,7 @@
 """A part's replicas are in two sites whenever two sites can store them."""
 
+import random
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -15,20 +17,23 @@ from ltps.simulation import create_config
 CHECKPOINT_ID, PART = CheckpointId(1, 10), "shard-0"
 
 
-class TwoSites:
+class Sites:
     """Stands in for the Membership. Store "a0" has created the part."""
 
-    def __init__(self):
+    def __init__(self, names=("a0", "a1", "b0")):
         self.members, self.destinations = {}, []
-        for index, name in enumerate(["a0", "a1", "b0"]):
+        for index, name in enumerate(names):
             peer = Peer(name.encode(), ("127.0.0.1", index), "server", index, name[0])
             registration = SimpleNamespace(slot=messages.Slot(name, "server", 0))
             member = self.members[peer.peer_id] = Member(peer, registration, 0, 0, 0, 0, 1400)
             member.stores = [messages.StoreReport(name, None, [], [], [], [])]
         self.clock = ActiveClock(create_config().cluster)
         self.replicas = ReplicaSet(self, self.clock, lambda: 2, CHECKPOINT_ID, {})
-        (owner := self.members[b"a0"]).add_replica(CHECKPOINT_ID, PART, "a0")
-        created = messages.PartCreated(CHECKPOINT_ID, PART, PartInfo(1, ""), "a0")
+        self.create_part("a0", PART)
+
+    def create_part(self, store_id, part):
+        (owner := self.members[store_id.encode()]).add_replica(CHECKPOINT_ID, part, store_id)
+        created = messages.PartCreated(CHECKPOINT_ID, part, PartInfo(1, ""), store_id)
         self.replicas.add_part(owner, created)
 
     def get_members(self, role):
@@ -53,7 +58,7 @@ class TwoSites:
 @pytest.fixture
 def sites():
     """Site b has returned after both replicas were written in site a."""
-    sites = TwoSites()
+    sites = Sites()
     sites.members[b"b0"].is_responsive = False
     assert sites.request_copies() == (["a1"], False)
     sites.end_copy("a1")
@@ -74,3 +79,14 @@ def test_site_with_a_full_disk_does_not_block_the_checkpoint(sites):
         assert sites.request_copies() == (["b0"], is_complete)
         sites.end_copy("b0", "no space left")
         sites.clock.now += 2 * sites.clock.failure_timeout_s
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_copies_spread_evenly_over_the_site_links(seed):
+    names = [f"{'abc'[index * 3 // 64]}{index}" for index in range(64)]
+    sites, link_counts = Sites(names), Counter()
+    for name in ["a0", *random.Random(seed).sample(names[1:], 63)]:
+        sites.create_part(name, f"shard-{name[1:]}")
+        [destination], _ = sites.request_copies()
+        link_counts[name[0], destination[0]] += 1
+    assert sorted(link_counts.values()) == [10, 10, 11, 11, 11, 11]

@@ -93,6 +93,8 @@ class ReplicaSet:
         self._copies: dict[str, dict[str, list[Member]]] = {}
         """By part and destination store: the destination, then the first source."""
         self._copied_bytes: Counter[str] = Counter()
+        self._link_copy_counts: Counter[tuple[str, str]] = Counter()
+        """By source and destination site. The busiest link decides when a checkpoint is saved."""
         self._failure_times: dict[str, float] = {}
         self._failure_counts: Counter[str] = Counter()
         self._awaited_sites: set[str] = set()
@@ -229,6 +231,9 @@ class ReplicaSet:
         for key, server in candidates.items():
             host_loads[server.slot.host_id] += self._copied_bytes[key]
 
+        def get_link(member: Member) -> tuple[str, str]:
+            return min(_get_sites(planned), default=""), member.peer.site
+
         def get_cost(store_id: str) -> tuple[int, ...]:
             member = candidates[store_id]
             return (
@@ -238,6 +243,7 @@ class ReplicaSet:
                 max((_get_proximity(member, peer) for peer in planned.values()), default=0),
                 round(self._copied_bytes[store_id] / self.parts[part].size),
                 round(host_loads[member.slot.host_id] / self.parts[part].size),
+                self._link_copy_counts[get_link(member)],
                 -idle_counts[member.peer.site],
             )
 
@@ -258,6 +264,7 @@ class ReplicaSet:
             store_id = min(unused, key=get_cost, default=None)
             if store_id is None:
                 return
+            self._link_copy_counts[get_link(candidates[store_id])] += 1
             member = planned[store_id] = candidates[store_id]
             self._copied_bytes[store_id] += self.parts[part].size
             others = {key: source for key, source in sources.items() if key != store_id}
