@@ -13,6 +13,7 @@ from tests.recovery.support import (
     SITES,
     assert_no_saved_step_lost,
     assert_states_match_reference,
+    find_replicas,
     get_data_directory,
     stop_job,
     wait_for_next_checkpoint,
@@ -81,6 +82,12 @@ def test_resume_on_other_shard_counts_gives_the_same_model(jobs):
     for step_count, shard_count in ((10, 5), (20, 1), (30, 4)):
         overrides = {"job.step_count": step_count, "cluster.shard_count": shard_count}
         job = jobs.run_job(job_file, overrides=overrides)
+        if shard_count == 1:  # The next servers read slices, and must turn to the other replica.
+            saved = job.read_events("checkpoint_saved")[-1]
+            replica = find_replicas(job.output_directory, saved, "shard-0")[0]
+            data = bytearray(replica.read_bytes())
+            data[len(data) // 2] ^= 1
+            replica.write_bytes(data)
     assert [record["first_step"] for record in job.read_events("generation_started")] == [0, 10, 20]
     np.testing.assert_equal(job.load_model(), expected)
     assert_no_saved_step_lost(job)
