@@ -51,6 +51,7 @@ part. Each server therefore reads the whole checkpoint: 6.7 s at full size, plus
 On real processes, `reference` with 3 workers resumed in 3.1 s on the same 6 shards and in 6.4 s on 4.
 Filtering rows at the source would divide the traffic by the shard count, but needs a second transfer
 protocol without end-to-end checksums. We did not build it for an operation this rare.
+Format 3 does ([slots.md](slots.md)).
 
 ## Steps during a checkpoint
 
