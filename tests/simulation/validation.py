@@ -28,8 +28,8 @@ class ValidatedSimulation(Simulation):
         monkeypatch.setattr(
             WorkerNode,
             "begin_step",
-            lambda node, on_ready: begin_step(
-                node, lambda start: self._validate(node, start, on_ready)
+            lambda node, on_ready, *options: begin_step(
+                node, lambda start: self._validate(node, start, on_ready), *options
             ),
         )
         config = create_config({"sync.step_deadline_ms": None} | (settings or {}))
