@@ -2,6 +2,7 @@
 
 **Found by** independent model testers of data loading, and by a model that compared moved tests with their originals.
 The tests are in `tests/training/test_changed_batches.py` and `test_verified_restores.py`.
+A sample has since replaced the replay of all batches, and closed the open cases other than the changed list (bounded-restore.md).
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -22,7 +23,6 @@ Its nodes now count as components, so their generators are restored, and a state
 
 **Open**, found by a model that audited the tests. In three cases, a resume with two swapped samples still trains one twice and the other never, and exits with 0. A lost worker of a stateless job takes its digest
 since the last checkpoint with it. A stateful source is compared in its last batch only if the script has edited its state, or if its replay raises; refusing those would refuse unchanged data too.
-The tests are in tests/known_issues/test_uncompared_batches.py.
 
 **Failed attempt.** A rejoining worker reloaded and digested its batches since the checkpoint. That refused the swapped samples, but the other worker of a stateless job then paused for 10.5 s
 after 100 steps of 0.1 s each, and would pause for up to `checkpoint.interval_s` after every lost worker. It was undone.
@@ -43,4 +43,4 @@ was then refused (`detached_batches` in tests/training/test_epoch_decisions.py).
 
 **Open**, found by an independent model tester of the client. A field counts as random only if two replays differ. Loader processes fork the same state of an unseeded generator that is no attribute of a component,
 and a field that is random in 2% of the samples agreed by chance once, which release 0.3 had not compared. Both resumes exit with 2. No fix was tried, since accepting the field would accept changed labels again.
-The first case is in tests/known_issues/test_refused_restores.py.
+

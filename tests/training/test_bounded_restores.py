@@ -10,7 +10,10 @@ import torch
 from torch.utils.data import DataLoader, Dataset, IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
+from ltps.analysis.status import read_status
 from ltps.config.loading import ConfigError
+from tests.support.jobs import run_ltps, wait_until
+from tests.support.scripts import write_job
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import Case
 from tests.training.test_loader_positions import open_trainer
@@ -162,3 +165,38 @@ def test_only_a_stream_without_a_state_is_announced_and_read_again(source, is_st
         "every restore reads the trained part of the epoch of this Stream" in events
     ) == is_stream
     assert f"PositionRestoring(batch_index=1, is_replay={is_stream})" in events
+
+
+BLOCKED_REPLAY = """
+class Stream:
+    def __iter__(self):
+        for index in range(6):
+            if index == 1 and (DIRECTORY / "killed").exists():
+                wait_for_fault()
+            yield 6 * trainer.worker_index + index
+
+model = UseCounts(12)
+with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
+    for index in trainer.iterate_batches(Stream()):
+        if index == 10 and trainer.step_index == 4 and not (DIRECTORY / "killed").exists():
+            (DIRECTORY / "killed").touch()
+            os._exit(9)
+        trainer.minimize_loss(model(index))
+"""
+
+
+def test_workers_read_their_streams_again_at_the_same_time_and_the_status_says_so(jobs):
+    job_file = write_job(jobs, BLOCKED_REPLAY, {"job.step_count": 6})
+    jobs.run_job(job_file, overrides={"job.step_count": 3})
+    job = jobs.start_job(job_file)
+    job.wait_for_event("position_restoring", lambda _: (jobs.directory / "killed").exists())
+
+    def count_replays():
+        nodes = read_status(job.output_directory).nodes
+        return sum(node.activity == "reading its source again up to batch 3" for node in nodes)
+
+    wait_until(lambda: count_replays() == 2 and len(job.read_events("position_restoring")) == 4)
+    assert "2 of 2: reading its source again" in run_ltps("status", job.output_directory).stdout
+    (jobs.directory / "continue").touch()
+    job.wait_for_exit()
+    assert job.load_model()["counts"].tolist() == [1] * 12

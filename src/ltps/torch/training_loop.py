@@ -8,7 +8,7 @@ from typing import Any
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.torch.data.batches import BatchSource, DataEnd, FunctionSource, RowPrefetcher
-from ltps.torch.data.loader_adapter import estimate_length
+from ltps.torch.data.loader_kinds import estimate_length
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.model.replica import ModelReplica
 from ltps.torch.model.schedule import Schedule

@@ -3,9 +3,7 @@
 import contextlib
 import copy
 import dataclasses
-import inspect
 import itertools
-import operator
 import weakref
 import zlib
 from collections import deque
@@ -16,20 +14,27 @@ import torch
 from torch.utils.data import (
     BatchSampler,
     DataLoader,
-    DistributedSampler,
     IterableDataset,
 )
 
 from ltps.torch.data.batch_digest import Digest, compute_field_crcs
 from ltps.torch.data.batch_samples import SAMPLE_COUNT, BatchSamples
 from ltps.torch.data.index_sampler import IndexSampler, ResizedBatchSampler
-from ltps.torch.data.loader_components import LoaderComponents, find_generators, list_components
+from ltps.torch.data.loader_components import LoaderComponents
 from ltps.torch.data.loader_cursor import Cursor, ReadRecord
 from ltps.torch.data.loader_epochs import prepare_components, prepare_nested_loaders
+from ltps.torch.data.loader_kinds import (
+    apply_node_state,
+    estimate_length,
+    get_batch_size,
+    has_position_state,
+    is_single_use,
+    measure_batches,
+)
 from ltps.torch.data.loader_processes import ProcessHooks, ProcessStates, take_report
 from ltps.torch.data.random_log import RandomLog
 from ltps.torch.restore.local_state import Stateful
-from ltps.torch.restore.random_state import GeneratorSet, States, pack_changed
+from ltps.torch.restore.random_state import States, pack_changed
 from ltps.torch.restore.serialization import encode_value
 from ltps.worker.child_processes import StopSignalMonitor
 from ltps.worker.client import WorkerClient
@@ -47,20 +52,9 @@ _persistent_clones: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDiction
 """Keeps the processes of a loader with `persistent_workers` while another loader is in use."""
 
 
-def estimate_length(loader: object) -> int:
-    """Return the number of batches of a pass, or 0 if it is unknown."""
-    generators = GeneratorSet(find_generators(list_components(loader)))
-    try:
-        # A bucketing sampler may shuffle in order to count its batches.
-        with generators.substitute_states(generators.get_states()):
-            return operator.length_hint(loader)
-    except NotImplementedError:
-        return 0
-
-
 class LoaderAdapter:
     def __init__(self, loader: Any, substitute_initial_state: StateSubstitution) -> None:
-        if _is_single_use(loader) and not isinstance(loader, Stateful):
+        if is_single_use(loader) and not isinstance(loader, Stateful):
             raise TypeError(
                 f"a {type(loader).__name__} cannot be read again after a rollback; pass a "
                 "DataLoader, another iterable, or a load_batch function"
@@ -82,6 +76,8 @@ class LoaderAdapter:
             for sampler in samplers
             if sampler is not None
         )
+        self.is_stream = not (self.is_map_style or self.is_sequence or has_position_state(loader))
+        """Whether only reading a pass again can reach a position in it."""
         self.process_count: int = options.get("num_workers", 0)
         has_own_sampler = self.is_map_style and not self.draws_order_at_start
         self.may_hide_state = has_own_sampler or not (
@@ -97,7 +93,7 @@ class LoaderAdapter:
         self.first_batch_crcs: tuple[int, ...] = ()
         self.batch_count = 0
         """Of the latest pass; 0 if it is unknown."""
-        self.batch_size = (_measure_batches if self.is_sequence else _get_batch_size)(loader)
+        self.batch_size = (measure_batches if self.is_sequence else get_batch_size)(loader)
         self.process_states: ProcessStates = {}
         self.earlier_passes: tuple[Cursor, ...] | None = ()
         """Those that persistent processes have read since `process_states`; None if unknown."""
@@ -125,31 +121,10 @@ class LoaderAdapter:
             return self.is_sequence
         return not self.may_hide_state and (is_last_loop or not self.is_persistent)
 
-    def is_stream(self) -> bool:
-        """Return whether only reading a pass again can reach a position in it."""
-        if not self.is_stateful:
-            return not (self.is_map_style or self.is_sequence)
-        dataset = self.loader.dataset if isinstance(self.loader, DataLoader) else None
-        is_stateless = isinstance(dataset, IterableDataset) and not isinstance(dataset, Stateful)
-        return is_stateless and inspect.isgeneratorfunction(getattr(dataset, "__iter__", None))
-
     def can_resize_batches(self) -> bool:
         """Return whether `Cursor.batch_sizes` is supported."""
         has_batches = self._is_data_loader and type(self.loader.batch_sampler) is BatchSampler
         return has_batches and (self.is_map_style or not self.process_count)
-
-    def find_distributed_sampler(self) -> "DistributedSampler[Any] | None":
-        """Return one whose indices are the samples of the batches, in that order."""
-        objects = self.components.objects
-        loaders = [item for item in objects if isinstance(item, DataLoader)]
-        if len(loaders) != 1 or any(isinstance(item, IterableDataset) for item in objects):
-            return None
-        sampler: Any = loaders[0].batch_sampler
-        if sampler is None:
-            sampler = loaders[0].sampler
-        elif isinstance(sampler, BatchSampler) and type(sampler).__module__.startswith("torch"):
-            sampler = sampler.sampler
-        return sampler if type(sampler).__iter__ is DistributedSampler.__iter__ else None
 
     def monitor_signals(self, is_reopening: bool = False) -> StopSignalMonitor:
         """Return a monitor that precedes the processes of the next pass."""
@@ -212,7 +187,7 @@ class LoaderAdapter:
         if self.is_stateful and cursor.source_state is not None:
             self.loader.load_state_dict(copy.deepcopy(cursor.source_state))
             if hasattr(self.loader, "_iter_for_state_dict"):
-                _apply_node_state(self.loader, is_between_passes=not cursor.batch_index)
+                apply_node_state(self.loader, is_between_passes=not cursor.batch_index)
 
     def record_pass(self, cursor: Cursor, is_complete: bool) -> None:
         """Record that a pass ended at `cursor`."""
@@ -255,10 +230,7 @@ class LoaderAdapter:
             batch = next(iterator)
         index, reads, indices = self._read_count, self.reads, None
         if report := take_report(iterator):
-            states = reads.process_states.get(report.process_index, {}) | report.states
-            all_states = reads.process_states | {report.process_index: states}
-            fields = all_states, report.previous_states, report.process_index
-            reads = ReadRecord(reads.digest, reads.samples, *fields)
+            reads = reads.add_report(report)
         if self.is_map_style:
             self._request = request = self._clone._ltps_sampler.requests.popleft()
             if request.batch_index is None:
@@ -406,46 +378,3 @@ class LoaderAdapter:
         self._clone._ltps_sampler.configure_pass(sampler, self.log.read_item, cursor)
         options = ProcessHooks(loader, {}).get_options() if self.process_count else {}
         return {name: self._clone._ltps_sampler, **options}
-
-
-def _is_single_use(loader: Any) -> bool:
-    """Return whether it is an iterator whose `__iter__` is built in, or only returns `self`.
-
-    Any other may reset the loader. Its replays are verified like those of every iterable.
-    """
-    code = getattr(type(loader).__iter__, "__code__", None)
-    return isinstance(loader, Iterator) and not (code and code.co_names)
-
-
-def _apply_node_state(loader: Any, is_between_passes: bool) -> None:
-    """The Loader of torchdata.nodes defers a state, and would continue a pass that has ended."""
-    loader._iter_for_state_dict = False
-    if is_between_passes:
-        state, loader._next_iter_state_dict = loader._next_iter_state_dict, None
-        iterator = loader._it or iter(loader)
-        iterator.reset(state)
-        if iterator._num_yielded:
-            next(iterator, None)  # Its sampler advances the epoch only after a read.
-
-
-def _get_batch_size(loader: Any) -> int | None:
-    inner = [item for item in list_components(loader).values() if isinstance(item, DataLoader)]
-    for owner in (loader, getattr(loader, "batch_sampler", None), *inner[:1]):
-        if type(size := getattr(owner, "batch_size", None)) is int:
-            return size
-    return None
-
-
-def _measure_batches(batches: Any) -> int | None:
-    """Return the size of the first batches, except a final one, if it is constant."""
-    sizes = set(map(_measure_batch, batches[: min(len(batches) - 1, 8)]))
-    return sizes.pop() if len(sizes) == 1 and len(batches) > 2 else None
-
-
-def _measure_batch(batch: Any) -> int | None:
-    """Return the length of the first tensor in `batch`."""
-    if isinstance(batch, dict):
-        batch = list(batch.values())
-    if isinstance(batch, Sequence) and not isinstance(batch, str):
-        return _measure_batch(batch[0]) if batch else None
-    return batch.shape[0] if getattr(batch, "ndim", 0) else None

@@ -5,7 +5,7 @@ from typing import Any
 
 from ltps.torch.data.batch_digest import Digest
 from ltps.torch.data.batch_samples import BatchSample, BatchSamples
-from ltps.torch.data.loader_processes import ProcessStates
+from ltps.torch.data.loader_processes import LoadReport, ProcessStates
 from ltps.torch.data.random_log import Offsets
 from ltps.torch.restore.random_state import States
 
@@ -37,6 +37,11 @@ class ReadRecord:
 
     def list_samples(self) -> tuple[BatchSample, ...]:
         return self.samples.items if self.samples else ()
+
+    def add_report(self, report: LoadReport) -> "ReadRecord":
+        index, states = report.process_index, self.process_states
+        states = states | {index: states.get(index, {}) | report.states}
+        return ReadRecord(self.digest, self.samples, states, report.previous_states, index)
 
     def enter_process(self) -> "ReadRecord":
         """Return the record for another process to extend."""

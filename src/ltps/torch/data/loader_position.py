@@ -12,6 +12,7 @@ from ltps.torch.data.batch_samples import parse_samples
 from ltps.torch.data.loader_adapter import LoaderAdapter
 from ltps.torch.data.loader_components import find_generators, list_components
 from ltps.torch.data.loader_cursor import Cursor, ReadRecord, SourceRead
+from ltps.torch.data.loader_kinds import find_distributed_sampler
 from ltps.torch.data.loader_processes import ProcessStates
 from ltps.torch.restore.loop_draws import DrawRecord
 from ltps.torch.restore.random_state import States, get_generator_state
@@ -193,7 +194,7 @@ def _share_samples(
 
     Return None if that is unknown, or if the workers would have different batch counts.
     """
-    if (sampler := adapter.find_distributed_sampler()) is None:
+    if (sampler := find_distributed_sampler(adapter.components.objects)) is None:
         return None
     share, remainder = divmod(sample_count, partition[1])
     remaining_count = len(sampler) - share

@@ -50,7 +50,7 @@ class PassReplay:
     def seek_cursor(self) -> Replay:
         """Continue the pass at the cursor, or raise ReplayMismatchError."""
         adapter, cursor = self.adapter, self.cursor
-        is_replay = adapter.is_stream() or cursor.reads.samples is None or self.is_full_replay
+        is_replay = adapter.is_stream or cursor.reads.samples is None or self.is_full_replay
         with log_restore(get_current_client(), cursor.batch_index, is_replay):
             if adapter.is_stateful and cursor.last_read:
                 return self._seek_stateful_source(cursor.last_read)
@@ -205,7 +205,7 @@ class PassReplay:
         """Load the state from before the last batch, if that yields the batch again."""
         adapter = self.adapter
         is_repeatable = None if self.is_same_launch else self._compare_leading_batches(read)
-        result = None if adapter.is_stream() else self._load_last_state(read)
+        result = None if adapter.is_stream else self._load_last_state(read)
         if result is None:
             result = self._read_from_start(read, self.cursor, self.cursor.batch_index)
             self._verify_order()

@@ -107,7 +107,7 @@ class LoaderSource:
         if not self._stop_epoch or loader is not self._adapter.loader:
             self._adapter = LoaderAdapter(loader, self._substitute_initial_state)
             self._first_batches = FirstBatches(get_current_client())
-            if self._adapter.is_stream():
+            if self._adapter.is_stream:
                 report_stream(get_current_client(), loader)
             self._has_several_loaders, self._is_loader_tested = bool(self._stop_epoch), False
         self._first_epoch = self._next_epoch = int(self._stop_epoch)
