@@ -31,8 +31,6 @@ class BatchLog:
 class FunctionVerifier:
     """Each restore compares one recent batch. The first of a launch compares the whole sample."""
 
-    record: BatchRecord | None = None
-
     def __init__(
         self,
         load_batch: Callable[[int, int], Any],

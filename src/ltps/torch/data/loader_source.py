@@ -161,7 +161,7 @@ class LoaderSource:
         while self._reader or self._next_epoch < self._stop_epoch:
             reader = self._reader or self._start_pass()
             has_batch = reader.has_batch()
-            self._verify_pass_start()  # The undone steps may have exhausted the source.
+            self._verify_pass_start()
             if has_batch:
                 return True
             if not reader.batch_index and self._stop_epoch in (math.inf, self._next_epoch):
@@ -253,19 +253,11 @@ class LoaderSource:
             launch_id=self._launch_id,
         )
 
-    def restore_position(self, position: Position) -> bool:
-        """Make `position` pending. Return False if it belongs to an earlier loop of the script."""
-        if position.first_epoch < self._first_epoch:
-            return False
-        cursor, reader = position.cursor, self._reader
-        for undone in (*([reader.get_cursor()] if reader else []), *(self._history or ())[::-1]):
-            if undone.epoch == cursor.epoch and not cursor.first_batch_crcs:
-                cursor = dataclasses.replace(cursor, first_batch_crcs=undone.first_batch_crcs)
-        self.pending_position, self._taken_count = dataclasses.replace(position, cursor=cursor), 0
-        self._replayed_reader, self._unverified_cursor, self._samples = None, None, []
+    def restore_position(self, position: Position) -> None:
+        """Make `position` pending. A run of the script restores at most one."""
+        self.pending_position = position
         self._batches_per_step = position.batches_per_step
         self.owed_batch_count = position.owed_batch_count
-        return True
 
     def resolve_position(self) -> Position | None:
         """Return the pending position in terms of the open loop; None if it follows that loop."""

@@ -14,7 +14,7 @@ from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import BatchesSkipped
 from ltps.torch.data.batch_copy import UncopyableBatchError, copy_batch
 from ltps.torch.data.batches import FunctionSource, compute_input_crc
-from ltps.torch.data.function_replay import BatchLog, BatchRecord
+from ltps.torch.data.function_replay import BatchLog
 from ltps.torch.data.loader_position import Position, parse_position
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import DivergenceMonitor
@@ -61,7 +61,6 @@ class _TrainerValues:
     is_single_loop: bool
     is_mid_iteration: bool
     """Whether the script has yet to run the code that follows `trainer.step()`."""
-    batch_record: BatchRecord | None
     batch_log: BatchLog | None
     loop_log: LoopLog
     idle_step_count: int
@@ -142,7 +141,6 @@ class LoopState:
             is_final,
             self.counters is None or self.counters.is_single_loop,
             is_mid_iteration,
-            verifier.record if verifier else None,
             verifier.log if verifier else None,
             self.replay.log,
             self.idle_step_count,
