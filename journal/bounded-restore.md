@@ -50,4 +50,16 @@ of a fresh process tells them apart: if even that differs, the replay skips the 
 
 ## Figures
 
-FIGURES
+`python -m benchmarks.restore_time`, with 150 ms per batch of 64, on four cores of a machine with a load average of 30 to 50. The runs alternated.
+
+| Source | Seconds to the first step at step 100 | At step 70,000 | Ratio of the medians | Of that, for the position | Loaded batches |
+|---|---|---|---|---|---|
+| Function | 6.14, 6.46, 6.74 | 6.44, 6.77, 6.23 | 1.00 | 1.5; 1.5 | 10 |
+| Map-style | 6.94, 6.82, 7.33 | 7.84, 7.23, 7.78 | 1.12 | 1.8; 2.0 to 2.2 | 8 to 9 |
+| Map-style, two processes | 6.07, 6.70, 6.45 | 6.83, 6.45, 7.27 | 1.06 | 1.4; 1.5 to 1.8 | 8 to 9 |
+| Stateful stream, one process | 7.22, 6.99, 6.58 | 6.66, 6.48, 6.73 | 0.95 | 1.8; 1.8 | 9 |
+
+Skipping remains linear: 70,000 sequential batches of 1,024 take 1.0 s of CPU. torchdata loads the state of a shuffled sampler of 6.4 million samples in 2.4 s at batch 100, and in 2.5 s at batch 70,000.
+
+After a lost worker, its successor began its replay only once the survivors had finished theirs: they reported the new generation after their in-process restore, and a new process waits for
+all such reports. Since every restore starts the script anew, all report before they read.

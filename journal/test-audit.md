@@ -87,7 +87,7 @@ test_leaderless_exits passed at a load of 45-110 on 20 cores, the second four ti
 | An oversized result is recomputed with newer weights, with a warning only if the script has `state` | training.md |
 | Variables are not restored beside a differing flag, or from the end of a finished job; they get a warning | training.md |
 | A changed constant string or directory in a batch is ignored; it used to get a warning | data.md |
-| The batches of a lost stateless worker since the last checkpoint are not compared, nor the earlier ones of a source whose state was edited or whose replay raises (xfail in test_uncompared_batches.py) | data.md |
+| The batches of a lost stateless worker since the last checkpoint are not compared, nor the earlier ones of a source whose state was edited or whose replay raises | data.md |
 | A resume reloads all trained batches of `load_batch`, and a stateful source's epoch | data.md |
 | A lost stateless worker can cause a rollback, and the simulator permits that. Promise 7 is stronger in exchange | recovery.md, simulation.md |
 | A wait across a failover in logs of 0.3.0 is not checkable. A worker that was evicted despite its heartbeats explains a miss | verification.md |
