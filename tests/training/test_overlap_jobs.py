@@ -8,7 +8,9 @@ from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE
 
 SCRIPT = """
+import os
 import sys
+import time
 import torch
 from torch import nn
 import ltps
@@ -26,6 +28,8 @@ def load_batch(partition, step):
 
 with ltps.torch.Trainer(model, optimizers) as trainer:
     for ids in trainer.iterate_batches(load_batch):
+        while trainer.step_index == 20 and os.path.exists(os.environ.get("GATE_PATH", "")):
+            time.sleep(0.01)
         loss = (model(ids) - ids[:, :1].sin()).square().mean()
         max_norm = 0.01 if trainer.step_index == 3 else None
         if "separate" in sys.argv:
@@ -65,3 +69,23 @@ def test_doctor_reports_the_overlap_and_counts_early_rows(jobs):
     assert re.search(OVERLAP_PATTERN, split)
     size_pattern = r"[\d.]+ MB per step"
     assert re.findall(size_pattern, split) == re.findall(size_pattern, separate) != []
+
+
+def test_tiles_and_pending_layers_survive_loss_and_a_rollback(jobs):
+    settings = {"job.step_count": 24, "transport.host_relay": True, "checkpoint.interval_s": 0.5}
+    job_file = jobs.write_job(SCRIPT, SETTINGS | settings)
+    separate = jobs.run_job(
+        job_file, overrides={"job.arguments": ["separate"]}, output_name="plain"
+    )
+    (gate_path := jobs.directory / "gate").touch()
+    environment = {"LTPS_EXCHANGE": "buckets", "GATE_PATH": str(gate_path)}
+    split = jobs.start_job(job_file, faults=[{"drop": 0.05}], environment=environment)
+    split.wait_for_step(5)
+    split.signal_node("server:1")
+    gate_path.unlink()
+    split.wait_for_exit()
+
+    actual, expected = split.load_model(), separate.load_model()
+    for name, values in expected.items():
+        np.testing.assert_allclose(actual[name], values, atol=1e-5)
+    assert len(split.read_events("generation_started")) > 1
