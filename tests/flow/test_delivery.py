@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from ltps.flow import wire
+from ltps.logs.link_events import PeerResponsive, PeerUnresponsive
 from tests.flow.virtual_network import VirtualNetwork, create_payload
 
 SIZES = [1, 7, 8, 50, 1416, 1417, 9000, 64 * 1416, 64 * 1416 + 1, 200_003, 1_000_000]
@@ -198,6 +199,20 @@ def test_dead_peer_neither_blocks_its_site_nor_keeps_memory():
     network.run_for(1.0)
     assert not sender.deliveries and not dead.deliveries
     assert sender.flows.count_unsent_bytes() == 0
+
+
+def test_outage_is_reported_with_its_duration():
+    network = VirtualNetwork()
+    sender, receiver = network.hosts
+    for rules, duration_s in [([], 0.2), ([{"drop": 1}], 0.5), ([], 0.1)]:
+        network.set_rules(rules)
+        sender.send_payload(receiver, 1, create_payload(10))
+        network.run_for(duration_s)
+        assert sender.flows.list_backlogged_peers() == ({receiver.peer.peer_id} if rules else set())
+    start, end = sender.events
+    assert (type(start), type(end), end.peer) == (PeerUnresponsive, PeerResponsive, "server:1")
+    assert 100 < start.duration_ms < 120 and 500 < end.duration_ms < 550
+    assert len(receiver.deliveries) == 3
 
 
 def test_invalid_arguments_are_refused():

@@ -79,3 +79,4 @@ def test_site_rate_is_divided_among_the_senders():
         sender.send_payload(receiver, 1, create_payload(1_416_000))
     network.run_until_idle()
     assert network.now - start_time == pytest.approx(0.3, rel=0.05)
+    assert 0.15 < senders[0].get_counters().rate_limited_s < 0.33

@@ -23,7 +23,8 @@ def create_payload(size, seed=0):
 class VirtualHost:
     def __init__(self, index, site, config, peer_id):
         self.peer = Peer(peer_id, ("", index), "server", index, site)
-        self.flows = SimulatedFlows(config, b"secret", peer_id, site)
+        self.events = []
+        self.flows = SimulatedFlows(config, b"secret", peer_id, site, self)
         self.flows.set_mtu(config.transport.mtu)
         self.timer = math.inf
         self.handler_s = self.resume_time = 0.0
@@ -34,6 +35,9 @@ class VirtualHost:
     def handle_payload(self, *delivery):
         self.deliveries.append(delivery)
         self.resume_time = max(self.resume_time, delivery[-1]) + self.handler_s
+
+    def emit(self, event):
+        self.events.append(event)
 
     def send_payload(self, destination, tag, payload, priority=0):
         self.flows.send_payload(destination.peer.peer_id, tag, payload, priority)

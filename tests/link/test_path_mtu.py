@@ -203,3 +203,28 @@ def test_a_job_follows_a_black_hole_and_a_late_host_with_a_smaller_mtu(jobs, net
     restart = job.wait_for_event("generation_started", mtu=1400)
     assert restart["first_step"] >= 20
     job.wait_for_step(restart["first_step"] + 20, generation=restart["generation"])
+
+
+def test_payloads_follow_a_black_hole_that_appears_during_the_job(jobs, network, monkeypatch):
+    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
+    settings = {"job.step_count": ENDLESS_STEP_COUNT, "cluster.sites": ["a", "b"]}
+    job_file = jobs.write_job(SCRIPT, settings | EXACT_SETTINGS)
+    jobs.coordinator = f"{network.get_address(0)}:7000"
+    job, _ = (
+        jobs.start_node(
+            job_file,
+            f"host-{index}",
+            site=site,
+            command_prefix=network.build_command(index, []),
+            server_count=1,
+            worker_count=1,
+            run_coordinator=index == 0,
+        )
+        for index, site in enumerate("ab")
+    )
+    job.wait_for_step(5)
+    rule = "add rule ip testbed transit oifname site1 meta length > 4000 drop"
+    testbed.run_in_namespace(network.get_site_namespace(0), "nft -f -", [rule])
+    restart = job.wait_for_event("generation_started", mtu=4000)
+    job.wait_for_step(restart["first_step"] + 10, generation=restart["generation"])
+    assert job.read_events("generation_started")[0]["mtu"] == 9000

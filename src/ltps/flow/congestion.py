@@ -63,6 +63,7 @@ def record_packet(path: Path, packet: SentPacket, now: float) -> None:
         path.rate = min(path.rate, path.mean_rate or path.rate)
     path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
     packet.predicted_delay = path.drain_time - now - path.correction_sum
+    path.limited_s += path.is_limited * packet.packet_size / path.rate
     path.round_sent_size += packet.packet_size
     path.rate_limit_time = max(path.rate_limit_time, now - _QUANTUM_S)
     path.rate_limit_time += packet.packet_size / path.max_rate

@@ -20,7 +20,8 @@ from ltps.flow.interfaces import (
 from ltps.flow.parity import SYMBOL_TABLE_SIZE
 from ltps.link.burst import BASE_MTU
 from ltps.link.interfaces import Peer, PeerId
-from ltps.logs.link_events import TransportCounters
+from ltps.logs.base import EventSink
+from ltps.logs.link_events import PeerResponsive, PeerUnresponsive, TransportCounters
 from ltps.tensors.alignment import allocate_rows
 
 DEFAULT_RECEIVE_CAPACITY = 4 * 2**20
@@ -61,10 +62,12 @@ class FlowCore:
         secret: bytes,
         peer_id: PeerId,
         site: str,
+        events: EventSink | None = None,
         receive_capacity: int = DEFAULT_RECEIVE_CAPACITY,
     ) -> None:
         """`receive_capacity` is the number of bytes that can wait to be read."""
         self._config, self._secret, self._peer_id, self._site = config, secret, peer_id, site
+        self._events = events
         self._remotes: dict[PeerId, Remote] = {}
         self._remotes_by_address: dict[int, Remote] = {}
         self._removed_ids: set[PeerId] = set()
@@ -167,6 +170,14 @@ class FlowCore:
     def count_unsent_bytes(self) -> int:
         return self._unsent_size.item()
 
+    def list_backlogged_peers(self) -> set[PeerId]:
+        """Return the peers that have not acknowledged all their payloads."""
+        return {
+            peer_id
+            for peer_id, remote in self._remotes.items()
+            if remote.connection["first_payload"] or remote.connection["used_slot_count"]
+        }
+
     def has_undelivered_payloads(self) -> bool:
         return bool(self._outgoing)
 
@@ -193,16 +204,19 @@ class FlowCore:
                 counts[remote.peer.site] += int(remote.connection[name])
             setattr(counters, field, dict(counts))
         for remote in self._remotes.values():
+            counters.rate_limited_s = max(counters.rate_limited_s, remote.path["limited_s"].item())
             if (rtt := float(remote.connection["min_rtt"])) < math.inf:
                 counters.max_rtt_ms = max(counters.max_rtt_ms, rtt * 1e3)
 
     def _collect_results(self) -> None:
         release_count = state.MAX_RELEASE_COUNT
         while release_count == state.MAX_RELEASE_COUNT:
-            completion_count, release_count = core_kernels.take_results(self._address)
+            completion_count, notice_count, release_count = core_kernels.take_results(self._address)
             if release_count:
                 for serial in self._released_serials[:release_count].tolist():
                     del self._outgoing[serial]
+            for index in range(notice_count):
+                self._handle_notice(self._core.notices[index])
             if completion_count:
                 for row in self._completions[:completion_count].tolist():
                     connection, tag, data, size, chunk_count, lost_count = row
@@ -211,6 +225,20 @@ class FlowCore:
                     payload = np.frombuffer(buffer, _BYTE, size)
                     counts = ChunkCounts(chunk_count, lost_count)
                     self._deliveries.append((source, tag, payload, counts))
+
+    def _handle_notice(self, notice: Any) -> None:
+        peer = self._remotes_by_address[notice.connection].peer
+        if notice.kind == state.SIZE_SUSPECTED:
+            self._verify_path(peer)
+        elif self._events:
+            event_type = (
+                PeerResponsive if notice.kind == state.PEER_RESPONSIVE else PeerUnresponsive
+            )
+            duration_ms = round(1000 * float(notice.duration_s), 3)
+            self._events.emit(event_type(peer.name, duration_ms, int(notice.datagram_count)))
+
+    def _verify_path(self, peer: Peer) -> None:
+        """Called when the path's MTU may have fallen. A real socket has the link measure it."""
 
     def _find_remote(self, peer_id: PeerId) -> Remote | None:
         """Return None if the peer was removed."""

@@ -29,8 +29,8 @@ def queue_payload(
 
 
 @compile_kernel(0)
-def take_results(core_address: int) -> tuple[int, int]:
-    """Return the numbers of `completions` and of `released_serials`, and reset the first."""
+def take_results(core_address: int) -> tuple[int, int, int]:
+    """Return the numbers of `completions`, `notices` and `released_serials`, and reset them."""
     core, release_count = view_core(core_address), 0
     while core.first_finished and release_count < state.MAX_RELEASE_COUNT:
         payload = view_outgoing(core.first_finished)
@@ -38,7 +38,8 @@ def take_results(core_address: int) -> tuple[int, int]:
         core.first_finished, release_count = payload.next_payload, release_count + 1
         payload_queue.release_reference(payload)
     completion_count, core.completion_count = core.completion_count, 0
-    return completion_count, release_count
+    notice_count, core.notice_count = core.notice_count, 0
+    return completion_count, notice_count, release_count
 
 
 @compile_kernel(0, 0)

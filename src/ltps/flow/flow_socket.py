@@ -12,6 +12,8 @@ from ltps.flow import socket_kernel, state, wire
 from ltps.flow.core import FlowCore
 from ltps.flow.interfaces import PayloadHandler
 from ltps.flow.socket_kernel import INPUT_MESSAGE_COUNT, INPUT_MESSAGE_SIZE
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Peer
 from ltps.link.transport import socket_abi as abi
 from ltps.link.transport.datagram_socket import (
@@ -21,6 +23,7 @@ from ltps.link.transport.datagram_socket import (
 )
 from ltps.link.transport.delay_queue import create_delay_queue, grow_delay_queue
 from ltps.link.transport.faults import FaultInjector
+from ltps.logs.base import EventSink
 from ltps.logs.link_events import TransportCounters
 
 _SO_ATTACH_REUSEPORT_CBPF = 51
@@ -53,6 +56,7 @@ class FlowSocket(FlowCore):
         site: str,
         link: DatagramSocket,
         faults: FaultInjector,
+        events: EventSink,
         buffer_size: int,
     ) -> None:
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -60,8 +64,10 @@ class FlowSocket(FlowCore):
         _share_port(link.udp_socket, self._socket)
         # The kernel charges a datagram up to about twice its size.
         capacity = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
-        super().__init__(config, secret, link.network.peer_id, site, capacity)
+        super().__init__(config, secret, link.network.peer_id, site, events, capacity)
         self._network, self._faults = link.network, faults
+        self._network.list_flow_backlog = self.list_backlogged_peers
+        self._network.on_mtu_reduced = self._follow_link_mtu
         self._revisions: tuple[int, int] | None = None
         """Of the link's labels and of the fault rules, when the fault paths were set."""
         self._unresolved_peers: list[Peer] = []
@@ -127,6 +133,17 @@ class FlowSocket(FlowCore):
     def close(self) -> None:
         super().close()
         self._socket.close()
+
+    def _verify_path(self, peer: Peer) -> None:
+        self._network.add_peer(peer)
+        self._network.repeat_path_probe(peer.peer_id)
+        self._follow_link_mtu()
+
+    def _follow_link_mtu(self) -> None:
+        """The job adopts a lower MTU only after more steps, whose payloads must already fit."""
+        mtu = self._network.get_chunk_size() + TRAILER_SIZE + PACKET_OVERHEAD
+        if mtu < self._core.max_chunk_size + wire.PACKET_OVERHEAD:
+            self.set_mtu(mtu)
 
     def _resolve_peer(self, peer: Peer) -> None:
         if remote := self._remotes.get(peer.peer_id):

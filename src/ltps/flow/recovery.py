@@ -23,6 +23,8 @@ _LOST_PACKET_LIFETIME_S = 0.03
 """A lost packet is remembered for this long, in case it was only reordered."""
 _MAX_SEGMENT_FAILURE_COUNT = 8
 _SEGMENTATION_PAUSE_S = 30.0
+_MAX_SIZE_FAILURE_COUNT = 20
+_MIN_OUTAGE_S, _MIN_OUTAGE_PROBE_COUNT = 0.1, 7
 
 
 @jitable
@@ -76,10 +78,51 @@ def remove_packet(connection: Connection, previous: int, address: int) -> None:
 
 
 @jitable
+def _check_segmentation(
+    connection: Connection, has_acked: bool, has_lost: bool, now: float
+) -> None:
+    """Some paths deliver single datagrams, but drop every GSO packet."""
+    connection.segment_failure_count = (connection.segment_failure_count + has_lost) * (
+        not has_acked
+    )
+    if connection.segment_failure_count == _MAX_SEGMENT_FAILURE_COUNT:
+        connection.segment_failure_count = 0
+        connection.segmentation_time = now + _SEGMENTATION_PAUSE_S
+
+
+@jitable
+def _check_packet_size(
+    core: Core, connection: Connection, acked_size: int, lost_size: int, now: float
+) -> None:
+    """Report a path that keeps losing its largest packets, whose MTU may have fallen."""
+    connection.suspect_size = max(connection.suspect_size, lost_size)
+    if acked_size >= connection.suspect_size:
+        connection.suspect_size = connection.size_failure_count = 0
+    elif lost_size > acked_size:
+        connection.size_failure_count += 1
+    if connection.size_failure_count == _MAX_SIZE_FAILURE_COUNT:
+        connection.suspect_size = connection.size_failure_count = 0
+        state.add_notice(core, connection, state.SIZE_SUSPECTED, now)
+
+
+@jitable
+def record_probe(core: Core, connection: Connection, now: float) -> None:
+    """Call it before each probe after a timeout. A peer that never answered may be starting."""
+    if not connection.probe_count:
+        connection.silence_start_time = connection.send_time
+    connection.probe_count += 1
+    is_long = now > connection.silence_start_time + _MIN_OUTAGE_S
+    is_outage = is_long and connection.probe_count >= _MIN_OUTAGE_PROBE_COUNT
+    if is_outage and connection.received_ack_number and not connection.is_outage_reported:
+        connection.is_outage_reported = True
+        state.add_notice(core, connection, state.PEER_UNRESPONSIVE, now)
+
+
+@jitable
 def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: float) -> None:
     """Resolve the packets up to the highest acknowledged one. A timer passes an empty `bitmap`."""
     highest, previous, address = connection.highest_acked, 0, connection.first_packet
-    acked_size = acked_count = lost_count = 0
+    acked_size = acked_count = lost_count = max_acked_size = max_lost_size = 0
     has_acked_segment = has_lost_segment = False
     send_time, connection.loss_time = -math.inf, math.inf
     while address and view_packet(address).number <= highest:
@@ -91,6 +134,7 @@ def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: floa
         if is_acked:
             _resolve_packet(core, connection, packet, is_acked)
             has_acked_segment |= packet.is_segment
+            max_acked_size = max(max_acked_size, packet.packet_size)
             connection.acked_count += 1
             if packet.is_lost:
                 connection.lost_count -= 1
@@ -103,6 +147,7 @@ def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: floa
             _resolve_packet(core, connection, packet, is_acked)
             packet.is_lost, send_time = True, packet.send_time
             has_lost_segment |= packet.is_segment
+            max_lost_size = max(max_lost_size, packet.packet_size)
             lost_count += 1
             connection.reorder_window *= 0.97
         elif not packet.is_lost:
@@ -113,12 +158,8 @@ def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: floa
             previous = address
         address = following
 
-    # Some paths deliver single datagrams, but drop every GSO packet.
-    connection.segment_failure_count += has_lost_segment
-    connection.segment_failure_count *= not has_acked_segment
-    if connection.segment_failure_count == _MAX_SEGMENT_FAILURE_COUNT:
-        connection.segment_failure_count = 0
-        connection.segmentation_time = now + _SEGMENTATION_PAUSE_S
+    _check_segmentation(connection, has_acked_segment, has_lost_segment, now)
+    _check_packet_size(core, connection, max_acked_size, max_lost_size, now)
     connection.lost_count += lost_count
     if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
         lost_count = 0  # An outage, or a peer that had not added this one, is not a loss rate.
@@ -152,4 +193,6 @@ def handle_ack(
             congestion.correct_prediction(path, view_packet(address), connection.queue_delay, now)
     connection.highest_acked = highest
     resolve_packets(core, connection, body[wire.BITMAP_WORD :], now)
-    connection.probe_count = 0
+    if connection.is_outage_reported:
+        state.add_notice(core, connection, state.PEER_RESPONSIVE, now)
+    connection.probe_count, connection.is_outage_reported = 0, False

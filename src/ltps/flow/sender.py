@@ -220,7 +220,7 @@ def fill_output(core: Core, now: float) -> float:
         if now >= connection.loss_time:
             recovery.resolve_packets(core, connection, state.view_words(address, 0), now)
         if now >= recovery.get_probe_time(connection):
-            connection.probe_count += 1
+            recovery.record_probe(core, connection, now)
             _send_probe(core, connection, now)
         if connection.first_payload or connection.in_flight_size or connection.ack_time < math.inf:
             previous = address

@@ -26,6 +26,7 @@ class SimulatedFlows(FlowCore):
                     runs.append((peer, []))
                 runs[-1][1].append(bytes(output[offset : offset + size]))
                 offset += size
+        self._collect_results()
         return runs, timer
 
     def receive_datagrams(

@@ -190,7 +190,7 @@ def run_flows(
         wait_end = fill_output(core, now)
         _send_output(core, io, faults, delayed, now)
         is_busy = has_input or wait_end <= now
-        if core.completion_count or has_link_input or is_woken:
+        if core.completion_count or core.notice_count or has_link_input or is_woken:
             due_time = min(due_time, now)
         now = native.read_time()
         is_crowded = core.completion_count > state.MAX_INPUT_COUNT // 4

@@ -28,6 +28,8 @@ MAX_INPUT_COUNT = 1024
 COMPLETION_SIZE = 6
 """Words: the connection, the tag, the buffer, the size, the chunk count and the lost count."""
 MAX_RELEASE_COUNT = 256
+MAX_NOTICE_COUNT = 256
+PEER_UNRESPONSIVE, PEER_RESPONSIVE, SIZE_SUSPECTED = range(3)
 FREE, RECEIVING, COMPLETE = range(3)
 ABSENT, RECEIVED = range(2)
 """The state of an incoming chunk. A higher one is the point of the parity that it holds."""
@@ -76,6 +78,7 @@ class Path(Record):
     """The pacer has delayed data in this round."""
     is_queue_long: bool
     """The last round's delay exceeded what the target and noise explain."""
+    limited_s: float
     empty_round_count: int
     is_starting: bool = True
     """The rate doubles in each round with an empty queue, until a queue has been long."""
@@ -199,6 +202,8 @@ class Connection(Record):
     reorder_window: float
     probe_count: int
     """Since the last acknowledgment."""
+    silence_start_time: float
+    is_outage_reported: bool
     probe_number: int
     probe_time: float
     rtt: float = 0.01
@@ -211,6 +216,9 @@ class Connection(Record):
     queue_delay: float
     received_ack_number: int
     highest_acked: int
+    suspect_size: int
+    """The largest lost packet since one of its size arrived, or 0."""
+    size_failure_count: int
     segment_failure_count: int
     segmentation_time: float = -math.inf
     """GSO is not used before this time."""
@@ -245,6 +253,15 @@ class Datagram(Record):
     """It may join the previous datagram's GSO packet."""
 
 
+class Notice(Record):
+    """An event of a connection that Python reports."""
+
+    connection: int
+    kind: int
+    duration_s: float
+    datagram_count: int
+
+
 class Core(Record):
     source_word: int
     max_chunk_size: int
@@ -274,6 +291,8 @@ class Core(Record):
     output: Annotated[np.ndarray, Datagram, MAX_OUTPUT_COUNT]
     completion_count: int
     completions: Annotated[Words, int, MAX_INPUT_COUNT * COMPLETION_SIZE]
+    notice_count: int
+    notices: Annotated[np.ndarray, Notice, MAX_NOTICE_COUNT]
     released_serials: Annotated[Words, int, MAX_RELEASE_COUNT]
     plaintext: Annotated[Words, int, MAX_CHUNK_SIZE // 8]
     symbol_table: int
@@ -355,6 +374,16 @@ def allocate_record(size: int) -> int:
     if not address:
         raise MemoryError("calloc failed for a record of the flow transport")
     return address
+
+
+@jitable
+def add_notice(core: Core, connection: Connection, kind: int, now: float) -> None:
+    if core.notice_count < MAX_NOTICE_COUNT:
+        notice = core.notices[core.notice_count]
+        notice.connection, notice.kind = connection.address, kind
+        notice.duration_s = now - connection.silence_start_time
+        notice.datagram_count = connection.probe_count + 1
+        core.notice_count += 1
 
 
 @jitable

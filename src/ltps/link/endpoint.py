@@ -73,6 +73,9 @@ class Endpoint:
         """The number of peers that share this process's receive capacity."""
         self.revision = 0
         """Increases with every change of `destinations` or of a result of `get_peer_label`."""
+        self.list_flow_backlog: Callable[[], set[PeerId]] = set
+        """Returns the peers for which `ltps.flow` has a backlog."""
+        self.on_mtu_reduced: Callable[[], None] = lambda: None
         self.has_new_output = False
         """Set by every request to send, and cleared by the socket."""
         self.busy_time = 0.0
@@ -168,6 +171,14 @@ class Endpoint:
                 self._probed_indices.add(index)
                 state.request_flush(connection)
 
+    def repeat_path_probe(self, peer_id: PeerId) -> None:
+        """Probe a path again whose large datagrams get lost. Nothing waits for the result."""
+        if index := self._find_connection(peer_id):
+            connection = self.tables.connections[index]
+            connection.path_mtu.has_probed = connection.path_mtu.is_probing
+            start_probing(connection.path_mtu, self._max_payload_size)
+            state.request_flush(connection)
+
     def count_pending_probes(self) -> int:
         return len(self._probed_indices)
 
@@ -183,7 +194,7 @@ class Endpoint:
         return self.busy_time
 
     def list_backlogged_peers(self) -> set[PeerId]:
-        return {
+        return self.list_flow_backlog() | {
             self._remotes[transfer.connection_index].peer_id
             for transfer in self._transfers.transfers.values()
             if transfer.mode < state.STREAM and transfer.priority != Priority.BULK
@@ -392,6 +403,7 @@ class Endpoint:
             self._events.emit(PeerResponsive(self._remotes[index].get_name(), start / 1e3, stop))
         else:
             self._events.emit(PathMtuReduced(self._remotes[index].get_name(), start))
+            self.on_mtu_reduced()
 
     def _verify_source(self, index: int, message: bytes) -> None:
         # A discovery datagram is not bound to this incarnation, so it may be a recording of an

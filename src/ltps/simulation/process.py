@@ -118,7 +118,9 @@ class SimulatedProcess:
 
         config, socket = self._environment.config, self._socket
         capacity = socket.capacity * BASE_MTU
-        self._flows = SimulatedFlows(config, b"secret", self.peer_id, socket.owner.site, capacity)
+        site = socket.owner.site
+        self._flows = SimulatedFlows(config, b"secret", self.peer_id, site, self, capacity)
+        self.endpoint.list_flow_backlog = self._flows.list_backlogged_peers
         return self._flows
 
     def add_channel(self, channel: Channel, remote: "SimulatedProcess") -> None:

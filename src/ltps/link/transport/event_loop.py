@@ -109,7 +109,9 @@ class EventLoop:
         from ltps.flow.flow_socket import FlowSocket  # Other processes need not load its kernels.
 
         config, secret, buffer_size = self._flow_settings
-        self.flows = FlowSocket(config, secret, site, self._socket, self.faults, buffer_size)
+        self.flows = FlowSocket(
+            config, secret, site, self._socket, self.faults, self._events, buffer_size
+        )
         return self.flows
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
