@@ -22,11 +22,21 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
             break
         train_batch(batch)
 """
+PENDING_OPERAND = """
+def train_epoch():
+    return len([train_batch(batch, total) for batch in trainer.iterate_batches(range(3))])
+
+total = 0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        total += train_epoch()
+"""
 
 
 @pytest.mark.parametrize(
     "script",
     [
+        create_case("operand", "no variable holds the list or the operand", PENDING_OPERAND),
         create_case("range", "the range starts again, with a warning", RANGE_AROUND_NEXT),
         create_case(
             "unused_index",

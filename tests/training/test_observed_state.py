@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.torch.worker_steps import WorkerSteps
 from tests.support.scripts import (
     SINGLE_WORKER,
     assert_resume_equals_pytorch,
@@ -9,6 +10,8 @@ from tests.support.scripts import (
     write_job,
 )
 from tests.training.test_epoch_decisions import train_script
+from tests.training.test_script_variables import STEP, create_script
+from tests.training.test_script_variables import train_script as train_with_warnings
 
 pytestmark = pytest.mark.usefixtures("frozen_heap")
 
@@ -244,3 +247,53 @@ def test_rerun_of_the_final_code_has_the_loop_variable(jobs):
     job_file = write_job(jobs, LOOP_VARIABLE_SCRIPT, SINGLE_WORKER | {"job.step_count": 4})
     wait_for_exit(jobs.start_job(job_file, environment={"FAILS": "1"}), 120, 1)
     wait_for_exit(jobs.start_job(job_file, "--resume"), 120)
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("history.extend(range(400))", None),
+        ("history.extend(range(400)); history[-399 // 2] += 1; history[3] += 1", None),
+        ("history.extend([batch + 1] * 400)", None),
+        ("state['text'], state['count'] = bytes(20 << 20), trainer.step_index", None),
+        ("history.extend([0.5] * 500_000)", "history"),
+        ("options.text = bytes(40 << 20)", "options.text"),
+    ],
+)
+def test_large_value_is_restored_or_named(tmp_path, statement, name):
+    body = f"{statement}\nbatch = batch * sum(history[:4] + history[-250::50])\n{STEP}"
+    (path := tmp_path / "train.py").write_text(create_script(body))
+    steps, warnings = train_with_warnings(path, {9: "step_count"})
+    if name:
+        assert [f"script's {name} could not be saved" in item for item in warnings] == [True]
+    else:
+        assert (steps, warnings) == train_with_warnings(path, {})
+
+
+RECORDED_LOOP = """
+total = 0.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(DataLoader(range(9), shuffle=True)):
+        logits = torch.rand(100_000)
+        train_batch(batch, total, logits[0])
+        total += batch.item()
+        if batch == 99:
+            table = torch.zeros(100_000)
+"""
+
+
+def test_successor_continues_from_a_record(tmp_path, monkeypatch):
+    records, open_step = {}, WorkerSteps.open_step
+
+    def record_step(steps, start, source):
+        open_step(steps, start, source)
+        records[start.generation, start.step] = steps.state.encode_record()
+        if start.step == 5:
+            steps._client.saved_state = records[1, 5]
+
+    expected = train_script(tmp_path, RECORDED_LOOP, {})
+    monkeypatch.setattr(WorkerSteps, "open_step", record_step)
+    assert train_script(tmp_path, RECORDED_LOOP, {6: "kill"}) == expected
+    assert min(step for generation, step in records if generation > 1) == 5
+    train_script(tmp_path, RECORDED_LOOP.replace("batch == 99", "trainer.step_index == 5"), {})
+    assert records[1, 8] is None

@@ -4,6 +4,7 @@ The result is part of the checkpoint format. A value is an atom, or a list with 
 """
 
 import bisect
+import itertools
 import zlib
 from collections import deque
 from types import FunctionType
@@ -22,7 +23,7 @@ from ltps.torch.restore.object_graph import (
 )
 from ltps.torch.restore.object_kinds import Kind, get_address, get_name, is_atom, read_bytes
 
-_ARRAY_OVERHEAD_BYTES = 128
+_ENTRY_BYTES = 160
 
 
 class Entry(NamedTuple):
@@ -59,12 +60,12 @@ def compute_array_crc(array: Any, is_changed: bool) -> int:
 class GraphEncoder:
     """Runs on any thread, also while the script continues."""
 
-    def __init__(self, graph: ObjectGraph, is_text_suspect: bool) -> None:
+    def __init__(self, graph: ObjectGraph, byte_count: int, is_text_suspect: bool) -> None:
         """`is_text_suspect`: a stop signal may have ended a process that the script was reading."""
         self._is_text_suspect = is_text_suspect
         self.unsaved_paths: set[str] = set()
         """Of the objects, other than temporaries, that a restore must find as they were."""
-        self._graph = graph
+        self._graph, self._free_bytes = graph, byte_count
         self._arrays: dict[int, tuple[bool, str, ArrayContent]] = {}
 
     def encode_snapshot(self, snapshot: Snapshot) -> dict[str, Any]:
@@ -94,13 +95,13 @@ class GraphEncoder:
             "clock_readings": self._clock_readings,
         }
 
-    def select_arrays(self, byte_count: int, temporary_byte_count: int) -> dict[int, bytes]:
+    def select_arrays(self, temporary_byte_count: int) -> dict[int, bytes]:
         """Return the values of the encoded arrays that fit: the smallest, and temporaries last."""
-        selected = {}
+        selected, byte_count = {}, self._free_bytes
         for key, (is_temporary, path, content) in sorted(
             self._arrays.items(), key=lambda item: (item[1][0], item[1][2].array.nbytes)
         ):
-            size, data = content.array.nbytes + _ARRAY_OVERHEAD_BYTES, content.data
+            size, data = content.array.nbytes, content.data
             byte_count = min(byte_count, temporary_byte_count) if is_temporary else byte_count
             if size <= byte_count and data is None:
                 data = read_bytes(content.array)
@@ -123,7 +124,16 @@ class GraphEncoder:
                     nodes.append(member)
         return reachable
 
+    def _reserve_bytes(self, byte_count: int) -> bool:
+        """A small value is saved in any case."""
+        has_room = byte_count <= max(self._free_bytes, SAMPLE_SIZE)
+        self._free_bytes -= byte_count * has_room
+        return has_room
+
     def _encode_value(self, value: Any) -> Any:
+        if type(value) in (str, bytes, tuple) and not self._reserve_bytes(_count_bytes(value)):
+            self._entries[id(value)] = Entry(Kind.OPAQUE.value, "", is_changed=True)
+            return [id(value)]
         if not isinstance(value, Node):
             if self._graph.is_clock_reading(value):
                 self._clock_readings.add(value)
@@ -141,7 +151,11 @@ class GraphEncoder:
         kind = Kind.CONSTANT if isinstance(value, type) and not node.is_initial else kind
         is_temporary = not node.is_initial and node.first_step + 1 >= self._snapshot.step
         details: Any = None
-        if isinstance(content, int):
+        self._free_bytes -= _ENTRY_BYTES
+        is_long = isinstance(content, list | dict) and len(content) > SAMPLE_SIZE
+        if is_long and kind is not Kind.SCOPE and not self._reserve_bytes(_count_bytes(content)):
+            kind, content = Kind.OPAQUE, len(content)
+        elif isinstance(content, int):
             kind = Kind.OPAQUE
         elif kind is Kind.ARRAY:
             content = self._encode_array(node, content, is_temporary)
@@ -206,8 +220,7 @@ class GraphEncoder:
 
     def _encode_views(self) -> None:
         """Replace the entry of each new array whose memory is part of another's."""
-        nodes = filter(None, (reference() for reference in self._graph.nodes.valuerefs()))
-        owners = [node for node in nodes if node.is_initial and node.kind is Kind.ARRAY]
+        owners = [node for node in _copy_set(self._graph.initial_arrays) if node.kind is Kind.ARRAY]
         spans: list[tuple[int, int, Node]] = []
         for node in sorted(
             filter(_is_contiguous, owners + self._new_arrays if self._new_arrays else []),
@@ -231,6 +244,16 @@ class GraphEncoder:
                 view = [id(owner)], address - start, tuple(array.shape), strides
                 self._entries[id(node)] = entry._replace(kind=Kind.VIEW.value, content=view)
                 self._arrays.pop(SavedArray(*entry.content).data_key, None)
+
+
+def _count_bytes(value: Any) -> int:
+    """Estimate its encoded size, with the entries of its objects, from a sample of its items."""
+    if isinstance(value, str | bytes):
+        return len(value) if isinstance(value, bytes) or value.isascii() else 4 * len(value)
+    if not isinstance(value, tuple | list | dict):
+        return _ENTRY_BYTES if isinstance(value, Node) else 9 if type(value) in (int, float) else 24
+    items = list(itertools.islice(value.items() if isinstance(value, dict) else value, 16))
+    return len(value) * (2 + sum(map(_count_bytes, items)) // max(len(items), 1))
 
 
 def _is_text(value: Any) -> bool:

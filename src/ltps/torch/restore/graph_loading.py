@@ -85,6 +85,7 @@ class GraphLoader:
         """If set, what the script has changed since then is kept."""
         self.batch_ids: set[int] = set()
         """Of the parts of the latest skipped batch, whose memory may be the source's."""
+        self.replaced_names: set[Any] = set()
         self.replaced_integers: list[tuple[str, str, int, int]] = []
         """The scope, name, earlier value and restored value of variables."""
         self._graph, self._arrays, self._state_ids = graph, arrays, state_ids
@@ -109,6 +110,13 @@ class GraphLoader:
         for node, frame in zip(current.frames, functions, strict=True):
             if node.path in saved["frames"]:
                 self._load_initial(node, frame, Entry(*saved["frames"][node.path]))
+
+    def load_initial_values(self, frames: list[FrameType]) -> None:
+        """Undo all changes since the first loop began."""
+        entry = Entry(Kind.SCOPE, "", content=[], details={})
+        frame_entries = dict.fromkeys(self._graph.frames, entry)
+        empty: dict[str, Any] = {"changes": {}, "entries": {}, "clock_readings": set()}
+        self.load_snapshot(empty | {"frames": frame_entries}, frames)
 
     def _load_initial(self, node: Node, target: Any, entry: Entry | None) -> None:
         """Without an `entry`, undo what the skipped batches have changed."""
@@ -171,6 +179,7 @@ class GraphLoader:
                 value is old or is_kept or key in node.ignored_keys or self._is_newer(node, key)
             ):
                 write_member(target, key, value)
+                self.replaced_names.update(() if _are_identical([old], [value]) else [key])
                 if node.kind is Kind.SCOPE and type(old) is type(value) is int and old != value:
                     self.replaced_integers.append((node.path, key, old, value))
         self._graph.mark_changed(node, filter(is_atom, saved))

@@ -7,7 +7,6 @@ an `enumerate` outside those is raised in place.
 """
 
 import ctypes
-import dis
 import gc
 import inspect
 import itertools
@@ -18,6 +17,7 @@ from types import FrameType
 from typing import Any, TypeVar
 
 from ltps.torch.restore.random_state import GeneratorSet, States
+from ltps.torch.restore.script_frames import list_loop_body
 
 T = TypeVar("T")
 EndedCounts = tuple[tuple[int, int, int], ...]
@@ -228,12 +228,7 @@ def _generate_consuming_frames() -> Iterator[FrameType]:
 
 def _is_training_in_loop(frame: FrameType) -> bool:
     """Return whether a generator is at a `for` loop that trains on its items, and yields none."""
-    instructions = [
-        item for item in dis.get_instructions(frame.f_code) if item.offset >= frame.f_lasti
-    ]
-    if not instructions or instructions[0].opname != "FOR_ITER":
-        return False
-    body = [item for item in instructions if item.offset < instructions[0].argval]
+    body = list_loop_body(frame)
     has_step = any(item.argval in ("step", "minimize_loss") for item in body)
     return has_step and all(item.opname != "YIELD_VALUE" for item in body)
 

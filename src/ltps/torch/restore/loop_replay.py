@@ -64,6 +64,10 @@ class LoopReplay:
     def is_enabled(self) -> bool:
         return self._stage != _Stage.RESTORED
 
+    @property
+    def resets_variables(self) -> bool:
+        return self._stage >= _Stage.INITIAL_ENTRIES
+
     def begin_loop(self, may_be_skipped: bool) -> None:
         self._loop_count += 1
         self._due_means.clear()

@@ -462,6 +462,8 @@ class LoopState:
         """Return the `step_index` for the code after a loop that an earlier run completed."""
         if self._state_before_skipping:  # A `break` has left `_yield_sample`.
             self._local_state.restore_state(self._state_before_skipping)
+        if self.replay.resets_variables:
+            self.variables.load_initial_values()
         return self.replay.end_skipped_loop(step_index)
 
     def end_skipping(self) -> None:

@@ -60,9 +60,16 @@ class ArrayContent(NamedTuple):
     """Whether it is a parameter, or part of the buffers or of `state`, which are saved anyway."""
 
 
+class _Prefix(NamedTuple):
+    """The content of a long list that grows. Its versions share `items`."""
+
+    items: list[Any]
+    length: int
+
+
 class Node:
     signature: object = None
-    checksum: object = None
+    checksum: Any = None
     """Of a sampled object, for a thorough poll."""
     initial: Any = None
     is_changed = is_exact = is_managed = False
@@ -78,7 +85,8 @@ class Node:
         """Of each member that has changed."""
 
     def get_content(self, version: float = float("inf")) -> Any:
-        return next((item for first, item in self.history[::-1] if first <= version), None)
+        content = next((item for first, item in self.history[::-1] if first <= version), None)
+        return content.items[: content.length] if type(content) is _Prefix else content
 
 
 TRANSIENT = Node(None, Kind.TRANSIENT, "", False, 0)
@@ -102,6 +110,7 @@ class ObjectGraph:
         self.nodes = weakref.WeakValueDictionary[int, Node]()
         self.changed_nodes = weakref.WeakSet[Node]()
         """Of the initial ones."""
+        self.initial_arrays = weakref.WeakSet[Node]()
         self.frames: dict[str, Node] = {}
         self.constants: dict[str, Any] = {}
         """The classes and functions that the script has had, by `get_name`."""
@@ -216,6 +225,8 @@ class ObjectGraph:
     ) -> Node:
         node = self.nodes[id(value)] = Node(value, kind, path, is_initial, self.step)
         node.is_managed = id(value) in self._parameter_ids
+        if is_initial and kind is Kind.ARRAY:
+            self.initial_arrays.add(node)
         if is_initial and not self._is_released:
             while self.initial_nodes.setdefault(node.path, node) is not node:
                 node.path += "'"
@@ -269,7 +280,7 @@ class ObjectGraph:
         if kind not in KEYED_KINDS and kind is not Kind.SEQUENCE:
             return None
         members = read_members(value, kind)
-        if len(members) > SAMPLE_SIZE and not node.is_exact:
+        if len(members) > SAMPLE_SIZE and not (node.is_exact or kind is Kind.SCOPE):
             is_list = isinstance(members, list)
             return len(members), [*map(id, members[:: len(members) // 32])] if is_list else None
         return _list_ids(members)
@@ -288,11 +299,13 @@ class ObjectGraph:
         return data, flags, id(_get_gradient(array)), getattr(array, "requires_grad", False)
 
     def _read_node(self, node: Node) -> None:
+        if type(node.checksum) is _Items and self._append_items(node):
+            return
         kind, is_new, previous = node.kind, not node.history, node.get_content()
         if kind is Kind.ARRAY:
             content: Any = self._read_array(node)
         elif kind in (*KEYED_KINDS, Kind.SEQUENCE, Kind.IMMUTABLE):
-            content = self._read_container(node, previous)
+            content = self._read_container(node)
         else:
             content = node.signature = self._sign(node)
         if is_new:
@@ -342,42 +355,49 @@ class ObjectGraph:
                 break
         self.mark_changed(node, keys)
 
-    def _read_container(self, node: Node, previous: Any) -> Any:
+    def _append_items(self, node: Node) -> bool:
+        """Read only the new items of a long list, if a sample shows that it has merely grown."""
+        items, earlier, content = node.value, node.checksum, node.history[-1][1]
+        if not (type(items) is list and type(content) in (list, _Prefix)) or self._is_source:
+            return False
+        count, tail = len(earlier), items[len(earlier) :]
+        is_prefix = all(map(operator.is_, items[: count : count // 32], earlier[:: count // 32]))
+        is_plain = ATOM_TYPES.issuperset(map(type, tail))
+        if node.is_exact or not (tail and is_prefix and (is_plain or count < _MAX_OBJECT_COUNT)):
+            return False
+        shared = content.items if type(content) is _Prefix else list(content)
+        shared += tail if is_plain else [self._wrap_value(item, node, -1, False) for item in tail]
+        earlier += tail
+        node.signature = self._sign(node)
+        self._add_content(node, _Prefix(shared, len(shared)))
+        self.mark_changed(node)
+        self.has_carried_change |= self._is_persistent(node)
+        return True
+
+    def _read_container(self, node: Node) -> Any:
         """Return a list, a dict, or only the length of one that has too many objects."""
-        earlier, node.signature = node.signature, self._sign(node)
-        members = read_members(node.value, node.kind)
-        is_keyed = node.kind in KEYED_KINDS
+        node.signature, members = self._sign(node), read_members(node.value, node.kind)
+        is_keyed, is_scope = node.kind in KEYED_KINDS, node.kind is Kind.SCOPE
         items: Any = dict(dict.items(members)) if isinstance(members, dict) else None
         items = items if items is not None else dict(members) if is_keyed else list(members)
-        values, start = items.values() if is_keyed else items, 0
-        if len(items) > SAMPLE_SIZE and not node.is_exact and node.kind is not Kind.IMMUTABLE:
-            appended_to = node.checksum if isinstance(earlier, tuple) and not is_keyed else None
-            if isinstance(appended_to, list) and isinstance(previous, list):
-                sample = items[: len(previous) : len(previous) // 32]
-                is_appended = all(map(operator.is_, sample, appended_to[:: len(previous) // 32]))
-                start = len(previous) if is_appended and len(items) > len(previous) else 0
-            node.checksum = _Items(appended_to + items[start:] if start else values)  # type: ignore[operator]
-        else:
-            node.checksum = None
-        values = items[start:] if start else values
-        if ATOM_TYPES.issuperset(map(type, itertools.chain(values, items if is_keyed else ()))):
-            is_globals = node.kind is Kind.SCOPE
-            if not is_globals:
-                return previous + values if start else items
+        values = items.values() if is_keyed else items
+        is_sampled = len(items) > SAMPLE_SIZE and not node.is_exact
+        node.checksum = _Items(values) if is_sampled and not is_scope else None
+        types = map(type, itertools.chain(values, items if is_keyed else ()))
+        if not (is_scope or node.ignored_keys) and ATOM_TYPES.issuperset(types):
+            return items
         is_first = node.is_initial and not node.history and node.kind is not Kind.SCOPE
         limit = _MAX_INITIAL_OBJECT_COUNT if is_first else _MAX_OBJECT_COUNT
-        if len(items) > limit and not start:
+        if len(items) > limit:
             return len(items)
         is_polled, wrap = len(items) <= _MAX_POLLED_MEMBER_COUNT, self._wrap_value
         if not is_keyed:
-            tail = [wrap(item, node, i, is_polled) for i, item in enumerate(values, start)]
-            return previous + tail if start else tail
+            return [wrap(item, node, index, is_polled) for index, item in enumerate(items)]
         if node.kind is Kind.DICT:
             return {
                 wrap(key, node, "key"): wrap(item, node, key if is_atom(key) else index, is_polled)
                 for index, (key, item) in enumerate(items.items())
             }
-        is_scope = node.kind is Kind.SCOPE
         return {
             key: TRANSIENT if key in node.ignored_keys else wrap(item, node, key)
             for key, item in items.items()

@@ -1,6 +1,7 @@
-"""The script's modules, and the variables of its running functions."""
+"""The script's modules, and the variables and pending operands of its running functions."""
 
 import ctypes
+import dis
 import functools
 import sys
 import sysconfig
@@ -42,3 +43,41 @@ def set_variable(frame: FrameType, name: str, value: object) -> None:
     frame.f_locals[name] = value
     if sys.version_info < (3, 13):  # `f_locals` is a copy.
         ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), ctypes.c_int(0))
+
+
+def list_loop_body(frame: FrameType) -> list[dis.Instruction]:
+    """Return the instructions of the `for` loop whose next item `frame` awaits, if there is one."""
+    first, *later = _list_instructions(frame)[1]
+    is_loop = first.opname == "FOR_ITER"
+    return [item for item in later if item.offset < first.argval] if is_loop else []
+
+
+def is_in_comprehension(frame: FrameType) -> bool:
+    """Return whether `frame` collects its loop's results in an object that no variable holds."""
+    names = [item.opname for item in list_loop_body(frame) if item.opname != "EXTENDED_ARG"]
+    return not {"LIST_APPEND", "SET_ADD", "MAP_ADD"}.isdisjoint(names[-2:])
+
+
+def find_pending_operand(frame: FrameType) -> str | None:
+    """Return `total` during the call in `total += call()`, which has already read that variable."""
+    earlier, (call, *later) = _list_instructions(frame)
+    ends = (item for item in later if item.opname.startswith(("STORE_", "POP_", "UNPACK_", "RET")))
+    end = next(ends, None)
+    if not (end and end.opname.startswith("STORE_") and end is not later[0] and end.positions):
+        return None
+    loads = [item for item in earlier if item.opname.startswith("LOAD_") and item.positions]
+    loads = [item for item in loads if (item.positions.lineno or 0) >= (end.positions.lineno or 0)]  # type: ignore[union-attr]
+    is_read = call.opname.startswith("CALL") and any(item.argval == end.argval for item in loads)
+    return end.argval if is_read else None
+
+
+def _list_instructions(frame: FrameType) -> tuple[list[dis.Instruction], list[dis.Instruction]]:
+    """Return those before the running one, and those from it on."""
+    instructions = _disassemble_code(frame.f_code)
+    index = sum(item.offset <= frame.f_lasti for item in instructions) - 1
+    return instructions[:index], instructions[index:]
+
+
+@functools.lru_cache(64)
+def _disassemble_code(code: CodeType) -> list[dis.Instruction]:
+    return list(dis.get_instructions(code))

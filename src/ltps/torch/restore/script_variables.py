@@ -6,7 +6,6 @@ the saved position.
 
 import contextlib
 import dataclasses
-import dis
 import inspect
 import random
 from collections.abc import Callable, Iterable, Iterator
@@ -28,7 +27,13 @@ from ltps.torch.restore.object_graph import Node, ObjectGraph, Snapshot
 from ltps.torch.restore.object_kinds import Kind
 from ltps.torch.restore.persistent_loaders import PersistentLoaders
 from ltps.torch.restore.random_state import States, set_generator_state
-from ltps.torch.restore.script_frames import generate_frames, is_script_module
+from ltps.torch.restore.script_frames import (
+    find_pending_operand,
+    generate_frames,
+    is_in_comprehension,
+    is_script_module,
+    list_loop_body,
+)
 from ltps.torch.restore.variable_migration import load_named_variables, load_results
 from ltps.worker.child_processes import StopSignalMonitor
 
@@ -42,6 +47,14 @@ _REMEDY = (
 _LATE_LOOP_END = (
     "variables were not set before the code after a `break`, since a variable kept the loop's "
     "iterator open. Call close() on the result of iterate_batches there"
+)
+_PENDING_OPERAND = (
+    "{0} was read before it was restored, by the statement that calls the loop. Assign the call's "
+    "result to a variable first, and then update {0}"
+)
+_COMPREHENSION = (
+    "comprehension over iterate_batches lacks the results of the batches before the checkpoint. "
+    "Collect them in a `for` statement"
 )
 VariableEncoder = Callable[[int, int, bool], "VariableRecord"]
 """Takes the bytes for all arrays, those for the latest step's, and whether it is a checkpoint's."""
@@ -103,12 +116,13 @@ class VariableMonitor:
         self._pending: VariableRecord | None = None
         self._loader: GraphLoader | None = None
         """Set once `earlier_objects` of the pending record are loaded."""
-        self._is_foreign = self._is_current = False
+        self._is_foreign = self._is_current = self._is_collecting = False
         self._latest: Snapshot | None = None
         self._iteration_start: Snapshot | None = None
         self._entry_ids: dict[str, int] = {}
         self._batch_parts: list[Any] = []
-        self._read_count = 0
+        self._read_count = self._loop_frame_id = 0
+        self._has_comprehension = False
         self._announced_paths: set[str] = set()
         self._replaced_integers: list[tuple[str, str, int, int]] = []
 
@@ -134,7 +148,9 @@ class VariableMonitor:
         )
         components = list_components(source).values() if isinstance(source, Iterable) else ()
         self._source_nodes = [graph.exclude_object(item) for item in components if item is not None]
-        self._is_current = False
+        self._is_current = self._is_collecting = False
+        self._loop_frame_id = id(frames[-1]) if frames else 0
+        self._has_comprehension = bool(frames) and is_in_comprehension(frames[-1])
         if count == 1:
             self._latest = graph.take_snapshot(frames)
             self._add_derived_values(self._latest)
@@ -204,6 +220,14 @@ class VariableMonitor:
                 self._load_snapshot(self._loader, saved.earlier_objects)
             self._iteration_start = self._latest = self._graph.take_snapshot(self._list_frames())
 
+    def load_initial_values(self) -> None:
+        """At the end of a skipped loop, keep an early stop from seeing the earlier ones."""
+        if (saved := self._pending) and self._record.loop_count < saved.loop_count:
+            loader = self._create_loader(VariableRecord(input_crc=self._input_crc))
+            user_values = self._local_state.copy_user_values()()
+            loader.load_initial_values(self._list_frames())
+            self._local_state.restore_user_values(*user_values)
+
     def load_due_record(self) -> None:
         """Call this at a batch boundary or a step, but not in a skipped batch."""
         saved, count, graph = self._pending, self._record.loop_count, self._graph
@@ -246,6 +270,10 @@ class VariableMonitor:
 
     def record_push(self) -> None:
         self._graph.step += 1
+        self._is_collecting = self._has_comprehension or any(
+            id(frame) == self._loop_frame_id and frame.f_code.co_name == "<genexpr>"
+            for frame in self._list_frames()
+        )
         if self._graph.initial_nodes and not self._pending:
             self._graph.release_initial_contents()
             self._batch_parts = []
@@ -260,8 +288,10 @@ class VariableMonitor:
             earlier = self._latest
             self.observe_values(is_thorough=True)
         latest = self._latest
+        is_incomplete = self._is_collecting and not is_after_loop
         record = dataclasses.replace(
             self._record,
+            differences=self._record.differences | ({"": _COMPREHENSION} if is_incomplete else {}),
             random_states=self._loaders.get_states(),
             is_after_loop=is_after_loop,
             rates=self._schedule.get_rates(),
@@ -271,10 +301,10 @@ class VariableMonitor:
         def encode_record(
             byte_count: int, temporary_byte_count: int, is_checkpoint: bool
         ) -> VariableRecord:
-            encoder = GraphEncoder(self._graph, self._signals.is_data_suspect())
+            encoder = GraphEncoder(self._graph, byte_count, self._signals.is_data_suspect())
             objects = encoder.encode_snapshot(latest)
             earlier_objects = encoder.encode_snapshot(earlier) if earlier else None
-            arrays = encoder.select_arrays(byte_count, temporary_byte_count)
+            arrays = encoder.select_arrays(temporary_byte_count)
             if encoder.unsaved_paths and not is_checkpoint:
                 raise OverflowError(f"a record cannot hold {encoder.unsaved_paths}")
             nodes = self._graph.find_missed_changes() if is_checkpoint else []
@@ -332,9 +362,11 @@ class VariableMonitor:
         loader.batch_ids = set(map(id, self._batch_parts))
         loader.load_snapshot(objects, frames)
         self._local_state.restore_user_values(*user_values)
-        is_in_next = dis.opname[frames[-1].f_code.co_code[frames[-1].f_lasti]] != "FOR_ITER"
-        if is_in_next and is_first_load:
+        if is_first_load and not list_loop_body(frames[-1]):
             self._replaced_integers = list(loader.replaced_integers)
+        for name in map(find_pending_operand, frames[:-1] if is_first_load else ()):
+            if name and name in loader.replaced_names:
+                self._add_difference(name, _PENDING_OPERAND.format(name))
 
     def _check_loop_variables(self, snapshot: Snapshot) -> None:
         """A `for` loop around `next(batches)` assigns its own next index, and not the restored."""
