@@ -262,7 +262,8 @@ def test_rerun_of_the_final_code_has_the_loop_variable(jobs):
 )
 def test_large_value_is_restored_or_named(tmp_path, statement, name):
     body = f"{statement}\nbatch = batch * sum(history[:4] + history[-250::50])\n{STEP}"
-    (path := tmp_path / "train.py").write_text(create_script(body))
+    script = create_script(body).replace("dict(beta=1.0)", "dict(text=bytes(20 << 20))")
+    (path := tmp_path / "train.py").write_text(script)
     steps, warnings = train_with_warnings(path, {9: "step_count"})
     if name:
         assert [f"script's {name} could not be saved" in item for item in warnings] == [True]

@@ -160,8 +160,8 @@ class GraphEncoder:
         elif kind is Kind.ARRAY:
             content = self._encode_array(node, content, is_temporary)
         elif kind in (Kind.SEQUENCE, Kind.IMMUTABLE):
-            has_nodes = Node in set(map(type, content)) or len(content) <= SAMPLE_SIZE
-            content = [*map(self._encode_value, content)] if has_nodes else content
+            if not set(map(type, content)) <= {int, float}:
+                content = [*map(self._encode_value, content)]
             details = getattr(value, "maxlen", None) if isinstance(value, deque) else None
         elif kind in (Kind.DICT, Kind.OBJECT, Kind.SCOPE):
             content, details = self._encode_members(node, content or {})
@@ -193,15 +193,17 @@ class GraphEncoder:
             for key, item in members.items()
             if key in keys or initial is None
         ]
+        first_values = {
+            key: item
+            for key, item in (initial or {}).items()
+            if key in keys and is_atom((key, item)) and _count_bytes(item) <= SAMPLE_SIZE
+        }
         return pairs, {
-            "first_values": {
-                key: item for key, item in (initial or {}).items() if key in keys and is_atom(item)
-                if is_atom(key)
-            },
+            "first_values": first_values,
             "removed": [encode(key) for key in initial or () if key not in members],
             "order": [*map(encode, members)] if node.kind is Kind.DICT else None,
             "ignored": list(filter(is_atom, node.ignored_keys)),
-        }  # fmt: skip
+        }
 
     def _encode_array(self, node: Node, content: ArrayContent, is_temporary: bool) -> Any:
         array, crc, value = content.array, 0, node.value

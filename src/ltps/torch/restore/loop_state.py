@@ -21,6 +21,7 @@ from ltps.torch.divergence import DivergenceMonitor
 from ltps.torch.restore.local_state import LocalState
 from ltps.torch.restore.loop_counters import END_OF_COUNT, EndedCounts, LoopCounters
 from ltps.torch.restore.loop_replay import LoopLog, LoopReplay, Means
+from ltps.torch.restore.object_kinds import ATOM_TYPES
 from ltps.torch.restore.random_state import GeneratorSet, States
 from ltps.torch.restore.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.restore.serialization import decode_value
@@ -504,6 +505,8 @@ class LoopState:
 
 def _convert_dataclasses(value: Any) -> Any:
     """Unlike `dataclasses.asdict`, this copies no tensor and visits no generator's numbers."""
+    if type(value) in ATOM_TYPES:
+        return value
     if hasattr(value, "__dataclass_fields__"):
         return {
             name: _convert_dataclasses(getattr(value, name)) for name in value.__dataclass_fields__

@@ -34,6 +34,7 @@ class _Tag(enum.IntEnum):
     """A string that is not valid UTF-8, such as a file's name."""
 
 
+_MIN_SCANNED_LENGTH = 8
 _SCALAR_TYPES = frozenset([type(None), bool, float, str, bytes])
 _COLLECTIONS: dict[int, Any] = {_Tag.LIST: list, _Tag.TUPLE: tuple, _Tag.SET: set}
 _MAPPINGS: dict[int, Any] = {_Tag.DICT: dict, _Tag.ORDERED_DICT: OrderedDict, _Tag.COUNTER: Counter}
@@ -78,12 +79,22 @@ def _is_safetensors_dtype(dtype: torch.dtype) -> bool:
     return False
 
 
-def _build_tree(value: Any, path: str) -> Any:
-    """Return a MessagePack scalar, or a list that starts with a tag."""
-    if type(value) is str and not value.isascii() and re.search("[\ud800-\udfff]", value):
+def _build_tree(value: Any, path: Any) -> Any:
+    """Return a MessagePack scalar, or a list with a tag. `path` is a name or a (path, key) pair."""
+    kind = type(value)
+    if kind is str and not value.isascii() and re.search("[\ud800-\udfff]", value):
         return [_Tag.SURROGATES, value.encode(errors="surrogatepass")]
-    if type(value) in _SCALAR_TYPES or (type(value) is int and value.bit_length() <= 63):
+    if kind in _SCALAR_TYPES or (kind is int and value.bit_length() <= 63):
         return value
+    tag = _CONTAINER_TAGS.get(kind)
+    if tag in _MAPPINGS:
+        pairs = list(value.items())  # Another thread may change a script's variable.
+        return [tag, *[[_build_tree(key, path), _build_tree(x, (path, key))] for key, x in pairs]]
+    if tag is not None:
+        items = list(value)
+        if len(items) > _MIN_SCANNED_LENGTH and _has_only_numbers(items):
+            return [tag, *items]  # A history of losses grows long, and is copied at every step.
+        return [tag, *[_build_tree(item, (path, index)) for index, item in enumerate(items)]]
     if isinstance(value, torch.Tensor) and _is_safetensors_dtype(value.dtype):
         return [_Tag.TENSOR, value.detach().clone()]
     if isinstance(value, torch.Tensor):
@@ -92,26 +103,18 @@ def _build_tree(value: Any, path: str) -> Any:
     if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "biufc":
         array_tag = _Tag.ARRAY if isinstance(value, np.ndarray) else _Tag.NUMPY_SCALAR
         return [array_tag, value.dtype.str, value.shape, value.tobytes()]
-    if type(value) is int:
+    if kind is int:
         return [_Tag.BIG_INTEGER, hex(value)]
-    if type(value) is deque:
+    if kind is deque:
         return [_Tag.DEQUE, _build_tree(list(value), path), value.maxlen]
-    tag = _CONTAINER_TAGS.get(type(value))
-    if tag in _MAPPINGS:
-        items = [
-            [_build_tree(key, path), _build_tree(item, f"{path}[{key!r}]")]
-            for key, item in list(value.items())
-        ]
-        return [tag, *items]
-    if tag in _COLLECTIONS and _has_only_numbers(value):
-        return [tag, *value]  # A history of losses grows long, and is copied at every step.
-    if tag in _COLLECTIONS:
-        members = enumerate(list(value))  # Another thread may change a script's variable.
-        return [tag, *(_build_tree(item, f"{path}[{index}]") for index, item in members)]
     raise TypeError(
-        f"{path} has type {type(value).__name__}, which a checkpoint cannot hold; use numbers, "
-        "strings, bytes, tensors, NumPy arrays, lists, tuples, sets and dicts"
+        f"{_format_path(path)} has type {kind.__name__}, which a checkpoint cannot hold; use "
+        "numbers, strings, bytes, tensors, NumPy arrays, lists, tuples, sets and dicts"
     )
+
+
+def _format_path(path: Any) -> str:
+    return path if isinstance(path, str) else f"{_format_path(path[0])}[{path[1]!r}]"
 
 
 def _has_only_numbers(items: Any) -> bool:
