@@ -203,7 +203,13 @@ class PassReplay:
 
     def _seek_stateful_source(self, read: SourceRead) -> Replay:
         """Load the state from before the last batch, if that yields the batch again."""
-        adapter = self.adapter
+        adapter, saved = self.adapter, self.cursor.reads.digest
+        if adapter.is_stream:  # Any other pass before this one could change its order.
+            replay = self._read_from_start(read, self.cursor, self.cursor.batch_index)
+            self._verify_order()
+            if self.is_same_launch or not (saved and self._find_changed_fields(saved)):
+                return replay
+            del replay
         is_repeatable = None if self.is_same_launch else self._compare_leading_batches(read)
         result = None if adapter.is_stream else self._load_last_state(read)
         if result is None:
@@ -219,7 +225,7 @@ class PassReplay:
         if is_repeatable or (is_repeatable is None and self._compare_leading_batches(read)):
             result = self._read_from_start(read, self.cursor, self.cursor.batch_index)
             if (replayed_crcs := compute_field_crcs(result[1][:1] and result[1][0])) == crcs:
-                if fields := self._find_changed_fields(self.cursor.reads.digest or Digest()):
+                if fields := self._find_changed_fields(saved or Digest()):
                     raise ReplayMismatchError(self.cursor.epoch, fields)
                 return result
             if replayed_crcs == read.field_crcs:
