@@ -9,7 +9,7 @@ from tests.support.scripts import (
     wait_for_exit,
     write_job,
 )
-from tests.training.test_epoch_decisions import train_script
+from tests.training.test_epoch_decisions import HEADER, train_script
 from tests.training.test_script_variables import STEP, create_script
 from tests.training.test_script_variables import train_script as train_with_warnings
 
@@ -298,3 +298,52 @@ def test_successor_continues_from_a_record(tmp_path, monkeypatch):
     assert min(step for generation, step in records if generation > 1) == 5
     train_script(tmp_path, RECORDED_LOOP.replace("batch == 99", "trainer.step_index == 5"), {})
     assert records[1, 8] is None
+
+
+EQUAL_VALUES = [
+    "torch.zeros(0, 3), torch.ones(2, dtype=torch.bfloat16), torch.eye(2).T, torch.ones(1) * 1j",
+    "np.zeros(0), np.array(2.0), np.array(['a', 'bc']), np.eye(2).T, np.float16(1), 2**70, 1j",
+    "torch.Size([1]), torch.float16, torch.device('cpu'), np.dtype('f4'), range(2), slice(1, 2)",
+    "collections.OrderedDict(b=1, a=2), collections.deque([1], 3), bytearray(b'a'), frozenset([1])",
+    "collections.defaultdict(list, a=[1]), collections.UserDict(a=1), types.SimpleNamespace(a=1)",
+    "datetime.datetime(2020, 1, 2, 3), datetime.timedelta(1), pathlib.Path('a'), ['\\udce9']",
+    "torch.nn.functional.gelu.__name__, torch.nn.GELU, torch.tanh, int, torch.nn.LSTM(1, 1)",
+    "{torch.nn.Tanh: 1, (1, 2): 2}, torch.ones(2).max(0), torch.nn.BatchNorm1d(2).state_dict()",
+    "[item.random() for item in (np.random.RandomState(1), random.Random(1))], math.nan",
+]
+UNSAVED_VALUES = [
+    "{logging.getLogger(): 1, object(): 2}, re.compile('a'), threading.Lock(), [].append",
+    "torch.eye(2).to_sparse(), torch.ones(1, device='meta'), np.array([None]), np.datetime64()",
+    "{decimal.Decimal(1): 1}, fractions.Fraction(1, 2), memoryview(b'a'), (i for i in 'ab'), sys",
+    "functools.reduce(lambda inner, _: [inner], range(3000), []), ValueError('a'), print",
+    "torch.compile(torch.nn.Tanh(), backend='eager'), torch.distributions.Normal(0, 1), np.sum",
+]
+KINDS_SCRIPT = """
+import collections, datetime, decimal, fractions, functools, logging, math, pathlib, random, re
+import sys, threading, types
+
+values, table = None, {{}}
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(range(7)):
+        train_batch({expression})
+        if batch == 1:
+            values = {values},
+            table.update(enumerate(values))
+            table.update(values[0] if type(values[0]) is dict else ())
+"""
+
+
+@pytest.mark.parametrize("values", EQUAL_VALUES, ids=range(len(EQUAL_VALUES)))
+def test_each_kind_of_value_is_restored(tmp_path, values):
+    script = KINDS_SCRIPT.format(values=values, expression="values, table")
+    assert train_script(tmp_path, script, {5: "preemption"}) == train_script(tmp_path, script, {})
+
+
+@pytest.mark.parametrize("values", UNSAVED_VALUES, ids=range(len(UNSAVED_VALUES)))
+def test_value_that_cannot_be_saved_is_named(tmp_path, values):
+    script = HEADER + KINDS_SCRIPT.format(values=values, expression="")
+    script = script.replace("    client.next_record =", "    _ =")
+    (path := tmp_path / "train.py").write_text(script)
+    steps, warnings = train_with_warnings(path, {5: "preemption"})
+    assert len(steps) == 7
+    assert any("script's values could not be saved" in item for item in warnings)

@@ -156,8 +156,10 @@ class GraphLoader:
         initial = node.initial if isinstance(node.initial, dict) else {}
         details = entry.details if entry else {}
         node.ignored_keys = node.ignored_keys.union(details.get("ignored", ()))
-        saved = {self._load_value(key): item for key, item in entry.content} if entry else {}
-        values = dict.fromkeys(map(self._load_value, details.get("removed", ())), ABSENT)
+        saved = {self._load_key(key, node): item for key, item in entry.content} if entry else {}
+        saved.pop(ABSENT, None)
+        removed = (self._load_key(key, node) for key in details.get("removed", ()))
+        values = dict.fromkeys(removed, ABSENT)
         for key in () if self.is_edited or not node.is_initial else node.change_steps:
             if (name := _unwrap_value(key)) not in saved and initial.get(key) is not TRANSIENT:
                 values.setdefault(name, _unwrap_value(initial.get(key, ABSENT)))
@@ -184,7 +186,14 @@ class GraphLoader:
                     self.replaced_integers.append((node.path, key, old, value))
         self._graph.mark_changed(node, filter(is_atom, saved))
         if details.get("order") and not (self.is_edited or self.reference):
-            _sort_keys(target, [*map(self._load_value, details["order"])])
+            _sort_keys(target, [self._load_key(key, node) for key in details["order"]])
+
+    def _load_key(self, key: Any, owner: Node) -> Any:
+        try:
+            return self._load_value(key)
+        except _UnsavedError:
+            self._report_unsaved(owner.path, owner.value)
+            return ABSENT
 
     def _is_edited_member(self, node: Node, key: Any, item: Any, first_values: Any) -> bool:
         """Return whether the edited script's own value replaces the saved `item`."""
@@ -230,10 +239,12 @@ class GraphLoader:
         self._loaded_keys.add(key)
         try:
             result = self._load_object(entry, self._objects.get(key, current), key)
-        except _UnsavedError as error:
+        except (_UnsavedError, RecursionError) as error:
             self._objects.pop(key, None)
             self._loaded_keys.discard(key)
-            raise _UnsavedError(entry.is_temporary or error.is_temporary) from None
+            raise _UnsavedError(
+                entry.is_temporary or getattr(error, "is_temporary", False)
+            ) from None
         self._objects[key] = result
         self._claimed_ids.add(id(result))
         return result
@@ -313,7 +324,8 @@ class GraphLoader:
     def _load_members(self, entry: Entry, earlier: dict[Any, Any]) -> dict[Any, Any]:
         members = {}
         for saved_key, value in entry.content:
-            key = self._load_value(saved_key)
+            if (key := self._load_value(saved_key)) is ABSENT:
+                raise _UnsavedError
             if (item := self._load_value(value, earlier.get(key, ABSENT))) is not ABSENT:
                 members[key] = item
             elif entry.kind == Kind.OBJECT:

@@ -117,8 +117,8 @@ def get_kind(value: Any) -> Kind:
         if cls is types.FunctionType and (is_own or "<locals>" in value.__code__.co_qualname):
             return Kind.IMMUTABLE
         return Kind.OBJECT if is_own and isinstance(value, type) else kind
-    if isinstance(value, weakref.ref) and not isinstance(value(), dict | nn.Module):
-        return Kind.TRANSIENT  # Only those of hooks are followed, since a Node keeps the target.
+    if isinstance(value, weakref.ref) and not isinstance(value(), dict | nn.Module | nn.Parameter):
+        return Kind.TRANSIENT  # A Node would keep the target alive.
     if kind is Kind.ARRAY and not _has_plain_memory(value):
         return Kind.OPAQUE
     return Kind.TRANSIENT if kind is Kind.ITERATOR and describe_iterator(value) is None else kind
