@@ -12,6 +12,7 @@ from ltps.buckets.step_log import StepLog
 from ltps.exchange.push.lateness import LatenessBudget
 from ltps.exchange.push.loss_limit import compute_absence_limit
 from ltps.exchange.push.step_timer import StepTimer
+from ltps.flow.interfaces import PartialPayload
 from ltps.logs.exchange_events import DelayCause, Hop
 
 GRACE_FRACTION = 0.05
@@ -70,8 +71,8 @@ class CloseRule:
         self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
         self._quorum_times: dict[tuple[int, str], float] = {}
         """By step and site."""
-        self._progress: dict[tuple[Gathering, str], tuple[int, float]] = {}
-        """By site: the missing chunks of its partial messages, and since when."""
+        self._progress: dict[Gathering, tuple[int, float]] = {}
+        """The chunks that its partial messages had, and when to count them again."""
 
     def _get_expiry_time(self, gathering: Gathering) -> float:
         step, private_time = self._private_expiry
@@ -91,11 +92,17 @@ class CloseRule:
         if gathering.outstanding:
             if now < expiry_time and not self._may_reach_quorum(gathering):
                 return expiry_time
-            statuses = self.measure_sites(gathering, reads_partials=now >= expiry_time)
+            partials: dict[Client, PartialPayload] | None = {}
+            if now >= expiry_time:
+                partials = self._find_stalled_messages(gathering, now)
+            if partials is None:
+                return self._progress[gathering][1]
+            statuses = self.measure_sites(gathering, partials)
             close_time = max(self._evaluate_site(gathering, item, now) for item in statuses)
             if close_time > now:
                 return min(close_time, expiry_time) if now < expiry_time else close_time
         self._inbox.close_gathering(gathering)
+        self._progress.pop(gathering, None)
         for status in statuses:
             inbox, late_workers = (
                 gathering.inbox,
@@ -104,7 +111,6 @@ class CloseRule:
             inbox.omitted_workers |= late_workers
             if now < expiry_time and self._hop != "shard":
                 inbox.quorum_omissions |= late_workers
-            self._progress.pop((gathering, status.site), None)
             for part in status.partials:
                 self._inbox.accept_partial_message(gathering, part)
             self._log.record_omissions(gathering.step, status)
@@ -135,14 +141,16 @@ class CloseRule:
         limit = RELAY_ABSENCE_LIMIT if gathering.inbox.omitted_workers else 0
         return due_count - inflow_count <= max(limit, self._sync.loss_limit) * due_count
 
-    def measure_sites(self, gathering: Gathering, reads_partials: bool = False) -> list[SiteStatus]:
+    def measure_sites(
+        self, gathering: Gathering, partials: dict[Client, PartialPayload] | None = None
+    ) -> list[SiteStatus]:
         statuses = {site: SiteStatus(site) for site in self._site_masks}
         due_clients = self._roster.get_due_clients(gathering.step)
         for client in due_clients.keys() | gathering.inflows.keys():
             inflow, due_workers = gathering.inflows.get(client), due_clients.get(client, 0)
             part, is_silent = inflow and inflow.partial, not (inflow and inflow.chunk_count)
-            if is_silent and reads_partials:
-                part = self._read_partial_message(gathering, client)
+            if partials and client in partials:
+                part = self._inbox.read_partial_message(client, partials[client])
             if part:
                 provenance = part.header.provenance
                 contributors = int.from_bytes(provenance.contributors, "little")
@@ -169,14 +177,33 @@ class CloseRule:
                     status.partials.append(part)
         return list(statuses.values())
 
-    def _read_partial_message(self, gathering: Gathering, client: Client) -> Part | None:
-        context, peer_id = self._context, client.peer.peer_id
-        if peer_id == context.identity.peer_id or not client.sent_state or client.is_removed:
+    def _find_stalled_messages(
+        self, gathering: Gathering, now: float
+    ) -> dict[Client, PartialPayload] | None:
+        """Return the partial first messages, or None while their repairs get a few round trips.
+
+        In a model that needs complete steps, that wait repeats for as long as chunks arrive.
+        Otherwise a step that lacks bandwidth would always apply the same rows late.
+        """
+        context, progress = self._context, self._progress.get(gathering)
+        if progress and now < progress[1]:
             return None
         level = Level.OWNER if self._hop == "shard" else Level.FORWARDER
         tag = context.get_gradient_tag(level, gathering.step, gathering.bucket)
-        partial = context.flows.get_partial_payload(peer_id, tag)
-        return self._inbox.read_partial_message(client, partial) if partial else None
+        partials = {
+            client: partial
+            for client in gathering.outstanding
+            if client.sent_state and not client.is_removed and client.peer != context.identity
+            if (partial := context.flows.get_partial_payload(client.peer.peer_id, tag))
+        }
+        count = sum(int(partial.is_received.sum()) for partial in partials.values())
+        is_over = progress and (progress[0] == count or not self._inbox.needs_complete_steps)
+        if not partials or is_over:
+            return partials
+        round_trip_s = max(context.flows.get_round_trip_time(c.peer.peer_id) for c in partials)
+        wait_s = max(REPAIR_ROUND_TRIP_COUNT * round_trip_s, self._get_grace())
+        self._progress[gathering] = count, now + wait_s
+        return None
 
     def _evaluate_site(self, gathering: Gathering, status: SiteStatus, now: float) -> float:
         """Return the time from which a site lets the bucket close, unless its status changes.
@@ -185,7 +212,7 @@ class CloseRule:
         2. A worker is waited for in its first step, and in a model that needs complete steps.
            Without a deadline, so are that model's lost chunks.
         3. The site's missing fraction must be within the loss limit.
-        4. Lost chunks are waited for until the timer has expired and their repairs have stalled.
+        4. Lost chunks are waited for until the timer expires; see `_find_stalled_messages`.
         5. A late worker is waited for until the timer expires, or until shortly after a quorum if
            the lateness budget covers it. One that has spent its own budget is waited for.
         """
@@ -203,10 +230,9 @@ class CloseRule:
             or self._exceeds_limit(status)
         ):
             return self._delay_close(gathering, status, now)
-        close_time = self._get_stall_time(gathering, status, now) if status.partials else now
         late_workers = absent_workers & ~inbox.omitted_workers
         if not late_workers or (self._hop == "shard" and not status.silent_clients):
-            return close_time
+            return now
         budget, names = self._budgets[status.site], list_worker_names(late_workers)
         if indebted_names := budget.list_indebted_senders(names):
             return self._delay_close(gathering, status, now, indebted_names)
@@ -219,7 +245,7 @@ class CloseRule:
             if status.silent_clients:  # The relays of late workers have had their own grace.
                 quorum_time += budget.compute_grace(fraction, self.timer.step_s)
             wait_time = min(wait_time, quorum_time)
-        return max(close_time, wait_time)
+        return wait_time
 
     def _exceeds_limit(self, status: SiteStatus) -> bool:
         limit, assignment = self._sync.loss_limit, self._context.assignment
@@ -235,16 +261,6 @@ class CloseRule:
 
     def _get_grace(self) -> float:
         return GRACE_FRACTION * min(self.timer.timeout_s, 1.0)
-
-    def _get_stall_time(self, gathering: Gathering, status: SiteStatus, now: float) -> float:
-        """A message that is still arriving is waited for, or its tail would always be late."""
-        key, missing_count = (gathering, status.site), sum(p.missing_count for p in status.partials)
-        if key not in self._progress or self._progress[key][0] != missing_count:
-            self._progress[key] = missing_count, now
-        get_round_trip_time = self._context.flows.get_round_trip_time
-        round_trip_s = max(get_round_trip_time(p.client.peer.peer_id) for p in status.partials)
-        wait_s = max(REPAIR_ROUND_TRIP_COUNT * round_trip_s, self._get_grace())
-        return self._progress[key][1] + wait_s
 
     def _delay_close(
         self, gathering: Gathering, status: SiteStatus, now: float, names: list[str] | None = None
@@ -273,7 +289,6 @@ class CloseRule:
             if names := list_worker_names(inbox.quorum_omissions & mask):
                 self._log.record_quorum(inbox.step, site, len(names) / due_count, names)
         self._quorum_times = {}
-        self._progress = {key: item for key, item in self._progress.items() if not key[0].is_closed}
         interval_ms = timer.record_close(now, is_in_time or not inbox.omitted_workers)
         self._log.record_critical_close(inbox, interval_ms, now)
         self._private_expiry = inbox.step, now + PRIVATE_TIMEOUT_FRACTION * timer.timeout_s
