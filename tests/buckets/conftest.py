@@ -1,0 +1,6 @@
+import pytest
+
+
+@pytest.fixture(autouse=True)
+def select_bucket_exchange(monkeypatch):
+    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
