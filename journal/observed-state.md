@@ -41,7 +41,8 @@ Flags were not restored, so that their branches would run again, and each such r
 Before the encoder stopped formatting a path for each item, the three records took 1.6, 1.9 and 2.2 ms.
 
 `tests/training/ordinary_loops.py` has 40 model-written loops. Their author knew the mechanism, so they are no blind test.
-The first version restored 39 exactly, and one silently differently: a list comprehension over the batches, which is now named.
+The first version lost the results of one silently: a list comprehension over the batches. That is now named, and the loop has a `for` statement.
+As one-worker jobs with real processes, all 40 then gave the same model and result without a warning, after SIGTERM and after SIGKILL.
 
 ## Wrong guesses
 
