@@ -45,7 +45,7 @@ def test_a_row_counts_as_received_only_if_all_its_bytes_are():
     has_byte = is_received.repeat(chunk_size)[header_size:size]
     expected = [row.all() for row in np.split(has_byte, 4 * widths.cumsum()[:-1])]
     assert 0 < sum(expected) < len(expected)
-    assert payloads.find_received_rows(partial, widths).tolist() == expected
+    assert payloads.find_received_rows(partial, header_size, 4 * widths).tolist() == expected
 
 
 @pytest.mark.parametrize("norm_type", [0.5, 1, 2, 3, math.inf])

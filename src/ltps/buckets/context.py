@@ -4,11 +4,13 @@ import itertools
 import math
 from collections import deque
 
+import msgspec
 import numpy as np
 
 from ltps.buckets import payloads
 from ltps.buckets.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
 from ltps.buckets.plan import Rows
+from ltps.buckets.rounding import EncodedRows
 from ltps.buckets.topology import Topology
 from ltps.exchange.assignment import Assignment
 from ltps.flow.interfaces import PRIORITY_COUNT, Payload
@@ -16,6 +18,9 @@ from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 from ltps.tensors.layout import Ids, Layout
+
+Content = tuple[Rows, Ids] | EncodedRows | None
+"""The values of a payload: their source and positions, or their encoding."""
 
 URGENT_PRIORITY = 0
 FINAL_REPLY_PRIORITY = 2
@@ -58,6 +63,7 @@ class Context:
         self.generation = assignment.generation
         self.first_step = assignment.first_step
         self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
+        self.is_compact = self.config.transport.encoding == "compact"
         self.step_s = math.inf
         """The duration of a recent step."""
         self.local_items: deque[tuple[int, Payload] | Message] = deque()
@@ -94,19 +100,24 @@ class Context:
         serial_number = (step << _BUCKET_BITS | bucket) & _FIRST_MESSAGE_FLAG - 1
         return self._tag_prefix | level << _LEVEL_SHIFT | _FIRST_MESSAGE_FLAG | serial_number
 
-    def build_payload(
-        self, peer_id: PeerId, header: Header, content: tuple[Rows, Ids] | None = None
-    ) -> Payload:
-        """`content` is the source of the values, and their positions."""
+    def build_payload(self, peer_id: PeerId, header: Header, content: Content = None) -> Payload:
+        if isinstance(content, EncodedRows):
+            header, size = (
+                msgspec.structs.replace(header, encodings=content.encodings),
+                len(content.data),
+            )
+        else:
+            size = 4 * content[0].plan.count_values(content[1]) if content else 0
         data = payloads.encode_header(header)
-        size = payloads.get_values_offset(len(data))
-        size += 4 * content[0].plan.count_values(content[1]) if content else 0
+        size += payloads.get_values_offset(len(data))
         if peer_id == self.identity.peer_id:
             payload = np.empty(size, np.uint8)
         else:
             payload = self.flows.allocate_payload(peer_id, size)
         values = payloads.write_header(payload, data)
-        if content:
+        if isinstance(content, EncodedRows):
+            values.view(np.uint8)[:] = content.data
+        elif content:
             content[0].gather_rows(content[1], values)
         return payload
 

@@ -83,10 +83,9 @@ class Forwarder(Hop):
     def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None:
         if (tile := self.upstream.tiles[bucket]).version < 0:
             return None
-        tile.write_values(bucket, rows := Rows(tile.plan))
-        return TileValues(
-            bucket, tile.version, self._get_settled_step(), self.upstream.averaged_norm
-        ), rows
+        tile.write_values(rows := Rows(tile.plan))
+        norm = self.upstream.averaged_norm
+        return TileValues(bucket, tile.version, self._get_settled_step(), norm), rows
 
     def _add_site_client(self, peer: Peer, workers: list[Peer]) -> Client:
         if peer.site not in self._site_positions:
@@ -224,7 +223,7 @@ class Forwarder(Hop):
         elif isinstance(header, TileValues):
             version = self.upstream.dense_version
             if self.upstream.handle_tile(source, header, values):
-                self._publish_tile(header.bucket)
+                self._publish_tile(header.bucket, self.upstream.tiles[header.bucket].has_whole_part)
             if self.upstream.dense_version > version:
                 self._begin_version(self.upstream.dense_version)
         else:

@@ -4,9 +4,12 @@ import abc
 import math
 import zlib
 
+import msgspec
+
+from ltps.buckets import compact
 from ltps.buckets import context as priorities
 from ltps.buckets.close_rule import CloseRule
-from ltps.buckets.context import Context
+from ltps.buckets.context import Content, Context
 from ltps.buckets.inbox import Gathering, Inbox, Part, StepInbox
 from ltps.buckets.messages import HopState, JoinOffer, Member
 from ltps.buckets.payloads import (
@@ -47,6 +50,8 @@ class Hop(abc.ABC):
         self._inbox = Inbox(context, self.roster, self._plans, tile_plans)
         self._log = StepLog(context, name, shards)
         self._rule = CloseRule(context, name, self.roster, self._inbox, self._log)
+        self._is_rounding = context.is_compact and name != "relay"
+        self._published_tiles: dict[int, compact.PublishedTile] = {}
         self._has_roster_changed = True
         self._has_state_changed = True
         """Whether a client's `HopState` may be outdated."""
@@ -171,20 +176,43 @@ class Hop(abc.ABC):
             # A new version would let an evicted worker of a relay train on.
             had_values, client.gets_values = client.gets_values, not evicted_ids
             for bucket in self._tile_plans if client.gets_values > had_values else ():
-                self._publish_tile(bucket, [client])
+                self._send_current_tile(bucket, client)
 
-    def _publish_tile(self, bucket: int, clients: list[Client] | None = None) -> None:
-        context = self._context
-        clients = clients or [item for item in self.roster.clients.values() if item.gets_values]
+    def _publish_tile(self, bucket: int, is_exact: bool) -> None:
+        """Send a new version. Unless it `is_exact`, "compact" sends rounded differences."""
+        clients = [client for client in self.roster.clients.values() if client.gets_values]
+        published = self._published_tiles.pop(bucket, None)
         if not clients or (tile := self._read_tile(bucket)) is None:
             return
-        (header, rows), priority = tile, priorities.get_tile_priority(bucket)
+        header, rows = tile
+        if published and not is_exact:
+            header = msgspec.structs.replace(header, base_version=published.version)
+            rows, self._published_tiles[bucket] = (
+                published.approach_values(header.version, rows),
+                published,
+            )
+        elif self._is_rounding:
+            self._published_tiles[bucket] = compact.PublishedTile(header.version, rows)
+        self._send_tile(header, rows, clients)
+
+    def _send_current_tile(self, bucket: int, client: Client) -> None:
+        if (tile := self._read_tile(bucket)) is not None:
+            header, rows = tile
+            if self._is_rounding:  # Later differences refer to what the other clients have.
+                published = compact.PublishedTile(header.version, rows)
+                rows = self._published_tiles.setdefault(bucket, published).rows
+            self._send_tile(header, rows, [client])
+
+    def _send_tile(self, header: TileValues, rows: Rows, clients: list[Client]) -> None:
+        context, priority = self._context, priorities.get_tile_priority(header.bucket)
         payloads: dict[int, Payload] = {}
         for client in clients:
-            peer_id, positions = client.peer.peer_id, client.tile_positions[bucket]
+            peer_id, positions = client.peer.peer_id, client.tile_positions[header.bucket]
             if (payload := payloads.get(id(positions))) is None:
-                payload = context.build_payload(peer_id, header, (rows, positions))
-                payloads[id(positions)] = payload
+                content: Content = rows, positions
+                if header.base_version is not None:
+                    content = compact.encode_differences(rows, positions)
+                payload = payloads[id(positions)] = context.build_payload(peer_id, header, content)
             context.send_payload(peer_id, self._level, header, payload, priority)
 
     def _send_reply(self, plan: StepPlan, read: Read, stage: Stage, version: int) -> None:
@@ -204,7 +232,12 @@ class Hop(abc.ABC):
         if is_final:
             plan.reads.remove(read)
         priority = priorities.FINAL_REPLY_PRIORITY if is_final else priorities.EARLY_REPLY_PRIORITY
-        payload = self._context.build_payload(read.client_id, reply, (plan.rows, positions))
+        content = (
+            plan.encoded_rows.gather_rows(positions)
+            if self._is_rounding
+            else (plan.rows, positions)
+        )
+        payload = self._context.build_payload(read.client_id, reply, content)
         self._context.send_payload(read.client_id, self._level, reply, payload, priority)
 
     def _prune_plans(self, version: int) -> None:

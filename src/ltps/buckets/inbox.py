@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.buckets import payloads
+from ltps.buckets import payloads, rounding
 from ltps.buckets.context import Context
 from ltps.buckets.payloads import PRIVATE, SHARED, Description, GradientHeader
 from ltps.buckets.plan import NO_POSITIONS, Mask, Plan, Rows
@@ -38,6 +38,8 @@ class Part:
     chunk_count: int
     lost_count: float
     """The chunks whose first transmission did not arrive."""
+    row_sizes: Ids | None
+    """In bytes, unless the message had fp32 values."""
     is_selected: Mask | None = None
     missing_count: int = 0
     """Of `chunk_count`, if the message has not arrived whole."""
@@ -208,12 +210,17 @@ class Inbox:
         positions = payloads.select_positions(positions, header.selection)
         if header.keys:
             positions = np.concatenate([positions, plan.insert_rows(*header.keys.decode_arrays())])
+        row_sizes = None
+        if header.encodings is not None:
+            values, row_sizes = rounding.decode_rows(plan, positions, header.encodings, values)
         if (count := plan.count_values(positions)) != len(values):
             raise ValueError(
                 f"{client.peer.name} sent {len(values)} values for bucket {header.bucket} of step "
                 f"{header.step}, but its rows have {count}"
             )
-        return Part(client, header, plan, positions, values, chunk_count, lost * chunk_count)
+        return Part(
+            client, header, plan, positions, values, chunk_count, lost * chunk_count, row_sizes
+        )
 
     def add_message(
         self,
@@ -268,10 +275,12 @@ class Inbox:
         chunk_count = self._context.count_chunks(partial.payload)
         missing_fraction = 1 - float(partial.is_received.mean())
         part = self._create_part(client, header, values, chunk_count, missing_fraction)
-        widths = self._context.topology.widths[part.plan.groups[part.positions]]
-        part.is_selected = payloads.find_received_rows(partial, widths)
-        missing_count = chunk_count * int(widths[~part.is_selected].sum())
-        part.missing_count = -(-missing_count // max(len(values), 1))
+        if (sizes := part.row_sizes) is None:
+            sizes = 4 * part.plan.widths[part.plan.groups[part.positions]]
+        offset = len(partial.payload) - values.nbytes
+        part.is_selected = payloads.find_received_rows(partial, offset, sizes)
+        missing_count = chunk_count * int(sizes[~part.is_selected].sum())
+        part.missing_count = -(-missing_count // max(values.nbytes, 1))
         return part
 
     def accept_partial_message(self, gathering: Gathering, part: Part) -> None:

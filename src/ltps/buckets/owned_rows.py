@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from ltps.buckets.compact import encode_table_rows
 from ltps.buckets.payloads import Stage
 from ltps.buckets.plan import Mask
 from ltps.buckets.step_plans import Read, StepPlan, StepPlans
@@ -32,6 +33,8 @@ class OwnedRows:
         """Of all rows."""
         self.shared_version = version
         """Of all rows but the private ones."""
+        self.is_exact = True
+        """Whether "compact" may not round the rows, since their step may be the last."""
         self.unmarked_step = version
         """The first step whose shared bucket is open, so that its rows can still be marked."""
 
@@ -100,5 +103,10 @@ class OwnedRows:
         return earlier.is_private[earlier_positions] & (earlier_positions != ABSENT)
 
     def _load_rows(self, plan: StepPlan, positions: Ids) -> None:
+        max_errors = self._updater.get_max_errors(self.is_exact)
         for part, values in self._updater.read_rows(plan, positions):
-            plan.store_values(part, values.reshape(-1))
+            plan.store_values(part, packed := values.reshape(-1))
+            if max_errors is not None:
+                plan.encoded_rows.store_rows(
+                    part, *encode_table_rows(plan, part, packed, max_errors)
+                )

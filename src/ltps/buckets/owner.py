@@ -206,9 +206,10 @@ class Owner(Hop):
     def publish_final_values(self) -> None:
         """Repeat a finished job's last version exactly, as the next one: scripts keep it."""
         self._rows.version = self._rows.shared_version = self.version + 1
+        self._rows.is_exact = True
         for bucket in self._tile_plans:
             self._tile_versions[bucket] = self.version + 1
-            self._publish_tile(bucket)
+            self._publish_tile(bucket, is_exact=True)
 
     def poll(self, now: float) -> float:
         """Complete at most one step, or send one early reply, so that input does not wait long."""
@@ -331,10 +332,16 @@ class Owner(Hop):
 
     def _apply_bucket(self, bucket: int, updates: list[Update], scale: float) -> None:
         step = self.version
+        if bucket not in self._tile_plans:
+            self._updater.sample_rows(
+                updates, self._open.segments, self._rows.shared_version == step
+            )
+            self._rows.is_exact = self._open.inbox.is_flush
         self._updater.apply_updates(step, updates, scale)
         if bucket in self._tile_plans:
             self._tile_versions[bucket] = step + 1
-            self._publish_tile(bucket)
+            # A version that may be the last is exact, because scripts keep it.
+            self._publish_tile(bucket, is_exact=self._open.inbox.is_flush)
             return
         if self._rows.shared_version == step:
             self._updater.end_shared_rows(step, sorted(self._open.segments))

@@ -108,6 +108,8 @@ class GradientHeader(Struct, frozen=True, tag=0):
     """The numbers of answered requests. A tile's rows count as request 0."""
     selection: bytes | None
     keys: Keys | None
+    encodings: bytes | None = None
+    """Of the blocks, unless the values are fp32; see `rounding`."""
 
 
 class Request(Struct, frozen=True, tag=1):
@@ -130,6 +132,7 @@ class Reply(Struct, frozen=True, tag=2):
     version: int
     """Of the oldest row, in a final reply."""
     private_marks: bytes | None
+    encodings: bytes | None = None
 
 
 class TileValues(Struct, frozen=True, tag=3):
@@ -139,6 +142,9 @@ class TileValues(Struct, frozen=True, tag=3):
     """Owners have applied all gradients of the steps below it."""
     averaged_norm: tuple[int, float] | None
     """The newest clipped step, and its gradient's norm."""
+    base_version: int | None = None
+    """If it is set, the values are differences from that version."""
+    encodings: bytes | None = None
 
 
 class PartialNorm(Struct, frozen=True, tag=4):
@@ -177,13 +183,15 @@ def has_header(partial: PartialPayload) -> bool:
     return bool(partial.is_received[: (_SIZE_BYTES + size - 1) // partial.chunk_size + 1].all())
 
 
-def find_received_rows(partial: PartialPayload, widths: Ids) -> Mask:
-    """Return which of the rows at the end of `partial` have arrived whole."""
-    stops = 4 * widths.cumsum()
-    stops += len(partial.payload) - 4 * widths.sum()
+def find_received_rows(partial: PartialPayload, offset: int, sizes: Ids) -> Mask:
+    """Return which of the consecutive rows from `offset` on have arrived. Both are in bytes."""
+    stops = offset + sizes.cumsum()
     absent_counts = np.append(0, (~partial.is_received).cumsum())
-    first_chunks = (stops - 4 * widths) // partial.chunk_size
-    return absent_counts[(stops - 1) // partial.chunk_size + 1] == absent_counts[first_chunks]
+    stop_chunks, first_chunks = (
+        -(-stops // partial.chunk_size),
+        (stops - sizes) // partial.chunk_size,
+    )
+    return absent_counts[stop_chunks] == absent_counts[first_chunks]
 
 
 def encode_mask(mask: Mask) -> bytes:

@@ -84,7 +84,7 @@ class Plan(IdIndex):
     def __init__(self, widths: Ids, capacity: int = 0) -> None:
         """`widths` is indexed by segment."""
         super().__init__(capacity)
-        self._widths = widths
+        self.widths = widths
         self.offsets: Ids = np.zeros(capacity + 1, np.int64)
         self.peak_count = 0
         """The capacity that the insertions have needed."""
@@ -97,7 +97,7 @@ class Plan(IdIndex):
         if len(self.offsets) <= self.capacity:
             self.offsets = extend_array(self.offsets, self.capacity + 1)
         if self.count > start:
-            stops = self._widths[self.groups[start:]].cumsum()
+            stops = self.widths[self.groups[start:]].cumsum()
             self.offsets[start + 1 : self.count + 1] = self.offsets[start] + stops
         return positions
 

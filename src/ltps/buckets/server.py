@@ -117,7 +117,7 @@ class ServerBuckets:
             self._owner.request_steps(step)
 
     def publish_final_values(self) -> None:
-        if self._owner and self._context.config.transport.encoding == "compact":
+        if self._owner and self._context.is_compact:
             self._owner.publish_final_values()
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:

@@ -1,11 +1,13 @@
 """The table rows of each step that pass one worker or hop, and the requests for them."""
 
+import weakref
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from ltps.buckets.payloads import Reply, Stage
 from ltps.buckets.plan import Mask, Plan, Rows, extend_zeros
+from ltps.buckets.rounding import EncodedRowCache
 from ltps.link.interfaces import PeerId
 from ltps.tensors.layout import Ids, Values
 
@@ -29,8 +31,8 @@ class Fetch:
     """A request to one next hop."""
 
     positions: Ids
-    batch: list["Fetch"]
-    """The requests to all next hops that left with it."""
+    stage_counts: list[int]
+    """By stage, of the non-empty requests to all next hops that left with it."""
     stage: Stage = Stage.REQUESTED
     reply_count: int = 0
     held_replies: dict[int, tuple[Reply, Values]] = field(default_factory=dict)
@@ -43,7 +45,9 @@ class StepPlan(Plan):
     def __init__(self, step: int, widths: Ids, capacity: int) -> None:
         super().__init__(widths, capacity)
         self.step = step
-        self.rows = Rows(self)
+        # A reference cycle would keep the values until the next full garbage collection.
+        self._proxy = weakref.proxy(self)
+        self.rows = Rows(self._proxy)
         self.stages = np.zeros(capacity, np.int8)
         self.revisions = np.zeros(capacity, np.int32)
         """When each value was stored; 0 if there is none."""
@@ -52,6 +56,8 @@ class StepPlan(Plan):
         """The row's gradient belongs to the private bucket. A mark, once given, never changes."""
         self.version: int | None = None
         """Of the oldest final row."""
+        self.encoded_rows = EncodedRowCache(self._proxy)
+        """The same rows, if the encoding is "compact"."""
         self.stored_value_count = 0
         self.requests: dict[tuple[PeerId, int], Ids] = {}
         """The positions of each client's requests, by their numbers."""
@@ -76,7 +82,8 @@ class StepPlan(Plan):
 
     def discard_values(self) -> None:
         """Free the values. A later read requests its rows again."""
-        self.rows, self.stored_value_count = Rows(self), 0
+        self.rows, self.stored_value_count = Rows(self._proxy), 0
+        self.encoded_rows = EncodedRowCache(self._proxy)
         self.revisions[:] = 0
 
 

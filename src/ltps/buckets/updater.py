@@ -6,7 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.buckets.context import Context
-from ltps.buckets.plan import Mask, Plan, Rows, split_by_label
+from ltps.buckets.plan import NO_VALUES, Mask, Plan, Rows, split_by_label
+from ltps.exchange.pull.row_precision import RowPrecision
+from ltps.exchange.wire.stripes import Stripes
 from ltps.logs.exchange_events import GradientDiscarded
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
@@ -32,6 +34,11 @@ class Updater:
         self._states = states
         self._begun_segments: set[tuple[int, int]] = set()
         """With their shards: the tables whose optimizer step an earlier bucket has begun."""
+        self._precision: RowPrecision | None = None
+        if context.is_compact:
+            stripes = Stripes(context.layout)
+            self._first_stripes = [item.start for item in stripes.by_segment]
+            self._precision = RowPrecision(stripes, states[min(states)])
         self.set_hyperparameters([group.options for group in context.layout.model.groups])
 
     def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
@@ -86,6 +93,21 @@ class Updater:
             event.omitted_row_counts[name] = len(ids)
         context.events.emit(event)
 
+    def sample_rows(self, updates: list[Update], segments: set[int], is_first: bool) -> None:
+        """Call this before applying table rows. The first shard stands for the others."""
+        if self._precision:
+            no_rows, shard = (np.empty(0, np.int64), NO_VALUES), min(self._states)
+            rows = {
+                item.segment: (item.ids, item.gradient) for item in updates if item.shard == shard
+            }
+            self._precision.sample_rows(dict.fromkeys(segments, no_rows) | rows, is_first)
+
+    def get_max_errors(self, is_exact: bool) -> Values | None:
+        """Return, by segment, the error that a row may have; None for fp32."""
+        if self._precision is None:
+            return None
+        return np.minimum.reduceat(self._precision.get_max_errors(is_exact), self._first_stripes)
+
     def apply_updates(self, step: int, updates: list[Update], scale: float = 1.0) -> None:
         for update in updates:
             if scale < 1:
@@ -117,3 +139,5 @@ class Updater:
 
     def end_step(self) -> None:
         self._begun_segments.clear()
+        if self._precision:
+            self._precision.measure_updates()

@@ -8,7 +8,14 @@ import numpy as np
 
 from ltps.buckets import payloads
 from ltps.buckets.account import Account
-from ltps.buckets.context import PREFETCH_PRIORITY, URGENT_PRIORITY, Context, get_gradient_priority
+from ltps.buckets.compact import GradientRounder
+from ltps.buckets.context import (
+    PREFETCH_PRIORITY,
+    URGENT_PRIORITY,
+    Content,
+    Context,
+    get_gradient_priority,
+)
 from ltps.buckets.messages import ClientState, HopState, JoinOffer, Member
 from ltps.buckets.payloads import (
     Description,
@@ -24,6 +31,7 @@ from ltps.buckets.payloads import (
 )
 from ltps.buckets.plan import NO_POSITIONS, Plan, Rows, split_by_label
 from ltps.buckets.step_plans import Fetch, StepPlan, StepPlans
+from ltps.buckets.tile import Tile
 from ltps.flow.interfaces import Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
@@ -33,41 +41,10 @@ from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 class _Connection:
     peer: Peer
     number: int
-    tile_positions: dict[int, Ids] = field(default_factory=dict)
-    """By bucket."""
     state: HopState | None = None
     settled_step: int = -1
     backlog: list[tuple[Header, Payload, int]] = field(default_factory=list)
     """What waits for the first `state`, with its priority."""
-
-
-class Tile:
-    """The newest values that each next hop has published."""
-
-    def __init__(self, plan: Plan, connection_count: int) -> None:
-        self.plan = plan
-        self.version = -1
-        """Of the oldest part."""
-        self._connection_count = connection_count
-        self._parts: dict[_Connection, tuple[int, Values]] = {}
-        self._newer_count = 0
-
-    def add_part(self, connection: _Connection, version: int, values: Values) -> bool:
-        """Return whether `self.version` has increased."""
-        previous = self._parts[connection][0] if connection in self._parts else -1
-        if version <= previous:
-            return False
-        self._parts[connection] = version, values
-        self._newer_count += previous == self.version
-        if self._newer_count < self._connection_count:
-            return False
-        self.version = min(item[0] for item in self._parts.values())
-        self._newer_count = sum(item[0] > self.version for item in self._parts.values())
-        return True
-
-    def write_values(self, bucket: int, rows: Rows) -> None:
-        for connection, (_, values) in self._parts.items():
-            rows.store_rows(connection.tile_positions[bucket], values)
 
 
 class Upstream:
@@ -91,11 +68,10 @@ class Upstream:
             peers = {item: topology.servers[item] for item in numbers[start:] + numbers[:start]}
             self._locate_rows = functools.partial(topology.locate_aggregators, identity.site)
         self._connections = {item.peer_id: _Connection(item, key) for key, item in peers.items()}
-        self.tiles = {key: Tile(plan, len(peers)) for key, plan in tile_plans.items()}
-        for bucket, plan in tile_plans.items():
-            parts = self._split_rows(plan, np.arange(plan.count))
-            for connection in self._connections.values():
-                connection.tile_positions[bucket] = parts.get(connection.number, NO_POSITIONS)
+        self.tiles = {bucket: self._create_tile(plan) for bucket, plan in tile_plans.items()}
+        self._rounder = (
+            GradientRounder(context) if context.is_compact and not context.relay else None
+        )
         for peer in peers.values():
             context.add_peer(peer)
         self.dense_version = -1
@@ -106,6 +82,13 @@ class Upstream:
         """The next hop whose values completed `dense_version`."""
         self.account = Account(context)
         self._sent_state: ClientState | None = None
+
+    def _create_tile(self, plan: Plan) -> Tile:
+        parts, connections = (
+            self._split_rows(plan, np.arange(plan.count)),
+            self._connections.items(),
+        )
+        return Tile(plan, {key: parts.get(item.number, NO_POSITIONS) for key, item in connections})
 
     def _split_rows(self, plan: Plan, positions: Ids) -> dict[int, Ids]:
         """Return `positions` by the number of their connection."""
@@ -151,7 +134,7 @@ class Upstream:
         connection: _Connection,
         header: Header,
         priority: int,
-        content: tuple[Rows, Ids] | None = None,
+        content: Content = None,
     ) -> Payload:
         peer_id = connection.peer.peer_id
         payload = self._context.build_payload(peer_id, header, content)
@@ -164,16 +147,15 @@ class Upstream:
     def request_rows(self, plan: StepPlan, positions: Ids, is_prefetch: bool) -> None:
         """Request the unique `positions`. Every next hop gets a request, lest it wait for one."""
         plan.stages[positions] = Stage.REQUESTED
-        parts, batch = self._split_rows(plan, positions), list[Fetch]()
+        parts, stage_counts = self._split_rows(plan, positions), [0] * len(Stage)
+        stage_counts[Stage.REQUESTED] = len(parts)
         priority = PREFETCH_PRIORITY if is_prefetch else URGENT_PRIORITY
         for peer_id, connection in self._connections.items():
             part = parts.get(connection.number, NO_POSITIONS)
             fetches = plan.fetches.setdefault(peer_id, [])
             keys = Keys.from_arrays(plan.groups[part], plan.ids[part])
             request = Request(plan.step, len(fetches), is_prefetch, keys)
-            fetches.append(Fetch(part, batch))
-            if len(part):
-                batch.append(fetches[-1])
+            fetches.append(Fetch(part, stage_counts))
             self._send_payload(connection, request, priority)
 
     def handle_reply(self, source: PeerId, reply: Reply, values: Values) -> StepPlan | None:
@@ -184,7 +166,10 @@ class Upstream:
         fetch.held_replies[reply.index], stage = (reply, values), fetch.stage
         while item := fetch.held_replies.pop(fetch.reply_count, None):
             reply, values = item
-            plan.store_values(payloads.select_positions(fetch.positions, reply.selection), values)
+            positions = payloads.select_positions(fetch.positions, reply.selection)
+            if reply.encodings is not None:
+                values = plan.encoded_rows.store_rows(positions, reply.encodings, values)
+            plan.store_values(positions, values)
             if reply.private_marks:
                 marks = payloads.decode_mask(reply.private_marks, len(fetch.positions))
                 plan.is_private[fetch.positions] = marks
@@ -194,7 +179,9 @@ class Upstream:
                 plan.version = reply.version
             plan.stages[fetch.positions] = fetch.stage = reply.stage
             fetch.reply_count += 1
-        return plan if all(other.stage > stage for other in fetch.batch) else None
+        fetch.stage_counts[stage] -= 1
+        fetch.stage_counts[fetch.stage] += 1
+        return None if any(fetch.stage_counts[: stage + 1]) else plan
 
     def handle_tile(self, source: PeerId, header: TileValues, values: Values) -> bool:
         """Return whether the tile has a newer version."""
@@ -203,7 +190,7 @@ class Upstream:
         connection.settled_step = max(connection.settled_step, header.settled_step)
         if header.averaged_norm and header.averaged_norm > (self.averaged_norm or (-1, 0.0)):
             self.averaged_norm = header.averaged_norm
-        if not tile.add_part(connection, header.version, values):
+        if not tile.add_values(source, header, values):
             return False
         self._newer_tile_count += previous == self.dense_version
         if self._newer_tile_count == len(self.tiles):
@@ -223,13 +210,20 @@ class Upstream:
         ]
         unplanned = self._split_rows(plan, rest) if len(rest := rows.list_positions()) else {}
         priority = get_gradient_priority(bucket, description.is_urgent)
+        if rounder := self._rounder:
+            rounder.begin_bucket(
+                step, bucket, plan, description, self.averaged_norm, provenance.number > 0
+            )
         for connection, item in zip(self._connections.values(), planned, strict=True):
             (numbers, selection, positions), keys = item, None
             if (part := unplanned.get(connection.number)) is not None:
                 keys = Keys.from_arrays(plan.groups[part], plan.ids[part])
                 positions = np.concatenate([positions, part])
             header = GradientHeader(step, bucket, description, provenance, numbers, selection, keys)
-            payload = self._send_payload(connection, header, priority, (rows, positions))
+            content: Content = rows, positions
+            if rounder and connection.peer != self._context.identity:
+                content = rounder.encode_rows(rows, positions)
+            payload = self._send_payload(connection, header, priority, content)
             self.account.record_message(step, len(positions), self._context.count_chunks(payload))
 
     def _take_planned_rows(
@@ -241,7 +235,7 @@ class Upstream:
             numbers = [key for key, item in enumerate(fetches) if item.stage == Stage.FINAL]
             positions = np.concatenate([NO_POSITIONS, *(fetches[key].positions for key in numbers)])
         else:
-            numbers, positions = [0], connection.tile_positions[bucket]
+            numbers, positions = [0], self.tiles[bucket].get_positions(connection.peer.peer_id)
         is_taken, taken = rows.take_rows(positions)
         return (
             numbers,

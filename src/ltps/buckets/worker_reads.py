@@ -118,7 +118,7 @@ class DenseReads:
             return False
         rows = Rows(tile.plan)
         rows.values = self._dense[ids.start : ids.stop].reshape(-1)
-        tile.write_values(bucket, rows)
+        tile.write_values(rows)
         self.version = min(self.version, tile.version)
         return True
 
