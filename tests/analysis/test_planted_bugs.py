@@ -96,7 +96,7 @@ def carry_accepted_chunks_forward(monkeypatch):
 def compute_without_waiting_for_parameters(monkeypatch):
     can_start_step = WorkerExchange.can_start_step
     monkeypatch.setattr(
-        WorkerExchange, "can_start_step", lambda self: self.step or can_start_step(self)
+        WorkerExchange, "can_start_step", lambda self, _: self.step or can_start_step(self)
     )
 
 
