@@ -36,7 +36,7 @@ The first controller was a window per site link that regulated the one-way queue
 
 Both directions of a link share one round trip. With windows, the direction with the larger one takes the whole queue and the other idles.
 The pacer predicts when its last packet leaves the queue, corrects that with each one-way delay, and corrects its rate once per round trip.
-It keeps sending while a receiver runs Python, so acknowledgments need no thread. A window remains only as a bound for a slow or silent receiver.
+It keeps sending while a receiver runs Python, so late acknowledgments cost nothing. A window remains only as a bound for a slow or silent receiver.
 
 The target is 80 KB in the queue, divided among the senders. A target in bytes pushes their rates together; one in milliseconds does not, and exceeds a 256 KiB
 queue at 2.5 Gbit/s. 120 KB gained nothing when handlers blocked the senders (real: 120-122 ms against 118-123), and 21 x 21 rose to 1.20 / 3.7%.
@@ -82,6 +82,21 @@ its payload, so on a busy link acknowledgments and repairs replace it before it 
 | `short-burst` | 11.4 | 18, 23, 32 | 16, 18, 18 | 1.20-1.21; 1.43-1.45 |
 | `reference` | 95 | 110, 116, 145 | 100, 102, 105 | 1.19-1.20; 1.22-1.23 |
 
+## A thread for the socket
+
+The first version had one thread. In the `reference` job, system calls then took 48% of a server's 219 ms of CPU time per step, and its links idled whenever it computed.
+A server or relay with three CPUs now runs the whole kernel on a second thread. One mutex guards the records, and is released during system calls. Under fault rules, whose
+state the link's kernel shares, it stays on the event loop's thread.
+
+| Real processes, alternating, on cores that a test suite also used; medians in ms | One thread | Two |
+|---|---|---|
+| `reference` with 4 ms of computation per 125 KB | 165, 208, 258 | 126, 126, 131 |
+| `reference` | 116 | 108 |
+| `one-payload` | 2.9 | 2.4 |
+| **Worse:** `unlimited`; its CPU time | 42; 43 | 45; 53 |
+
+The other figures of this file and of the docs were measured with one thread.
+
 ## What the link no longer sees
 
 - It could not detect a path that drops GSO packets, and kept such a job from stepping even after flows had fallen back to single datagrams (1,276 MB dropped).
@@ -90,7 +105,7 @@ its payload, so on a busy link acknowledgments and repairs replace it before it 
 
 ## What stands in the way
 
-- **A sender's Python.** With 2 ms of computation per payload, virtual `reference` takes 1.19. Running the kernel between handlers every 0.5 or 2 ms gained nothing
+- **A sender's Python, without the thread.** With 2 ms of computation per payload, virtual `reference` takes 1.19. Running the kernel between handlers every 0.5 or 2 ms gained nothing
   (real: 115-119 ms, as without).
 - **The emulated network's CPU time.** In `wide-link`, 54% of the samples are in the softirqs of veth, nftables and tbf, which the kernel charges to the sender.
   The cipher has 5%, and the kernels 3%.

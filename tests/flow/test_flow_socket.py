@@ -3,12 +3,14 @@
 import queue
 import socket
 import threading
+import time
 from concurrent.futures import Future
 
 import pytest
 
 from benchmarks.transport.traffic import create_config
 from ltps.link.interfaces import Peer
+from ltps.link.transport import event_loop
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
@@ -45,8 +47,9 @@ class Host(Recorder):
         self.call_in_loop(self.flows.send_payload, destination.peer.peer_id, tag, payload, 0)
 
 
-@pytest.fixture
-def start_hosts():
+@pytest.fixture(params=[1, 1000], ids=["threaded", "unthreaded"])
+def start_hosts(request, monkeypatch):
+    monkeypatch.setattr(event_loop, "_MIN_IO_THREAD_CPU_COUNT", request.param)
     hosts = []
 
     def start(rule=None, mtu=1500):
@@ -96,6 +99,30 @@ def test_payload_waits_for_add_peer_and_garbage_is_counted(start_hosts):
     receiver.call_in_loop(receiver.flows.add_peer, sender.peer)
     assert receiver.inputs.get(timeout=30) == (sender.peer.peer_id, 1, payload.tobytes())
     assert receiver.call_in_loop(receiver.loop.collect_counters).rejected_datagram_count == 5
+
+
+def test_many_payloads_survive_a_blocked_loop_and_changes_of_the_fault_rules(start_hosts):
+    sender, receiver = start_hosts()
+    receiver.call_in_loop(receiver.flows.add_peer, sender.peer)
+    sender.send_payload(receiver, 0, create_payload(100))
+    source, destination, count = sender.peer.peer_id, receiver.peer.peer_id, 3000
+    assert receiver.inputs.get(timeout=30) == (source, 0, create_payload(100).tobytes())
+    payloads = [create_payload(1 + tag * 7 % 4000, tag) for tag in range(count)]
+
+    def send_payloads():
+        for tag, payload in enumerate(payloads):
+            sender.flows.send_payload(destination, tag, payload, tag % 4)
+
+    receiver.loop.call_soon(lambda _: time.sleep(0.1))
+    sender.call_in_loop(send_payloads)
+    received = []
+    for rules in ([], [FaultRule(drop=0.1)], []):
+        for host in (sender, receiver):
+            host.call_in_loop(host.loop.faults.set_rules, rules)
+        received += [receiver.inputs.get(timeout=30) for _ in range(count // 3)]
+    assert sorted(received) == [(source, tag, item.tobytes()) for tag, item in enumerate(payloads)]
+    counts = sender.call_in_loop(sender.flows.get_sent_counts)
+    assert counts.chunk_count == 1 + sum(-(-len(item) // 1416) for item in payloads)
 
 
 def test_shared_port_stays_exclusive(start_hosts):

@@ -1,8 +1,10 @@
 """`Flows` without I/O. A socket or a simulator moves its datagrams, and supplies the time."""
 
+import contextlib
 import ctypes
 import math
 from collections import Counter, deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,8 +25,10 @@ from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import PeerResponsive, PeerUnresponsive, TransportCounters
 from ltps.tensors.alignment import allocate_rows
+from ltps.tensors.memory import libc
 
 DEFAULT_RECEIVE_CAPACITY = 4 * 2**20
+_PTHREAD_MUTEX_RECURSIVE = 1
 _BYTE = np.dtype(np.uint8)
 _SITE_COUNTERS = {
     "sent_size": "sent_bytes_by_site",
@@ -82,13 +86,17 @@ class FlowCore:
         records = state.Core.create_array(1)
         self._address: int = records.ctypes.data
         self._core = core = records[0]
-        self._completions = core.completions.reshape(-1, state.COMPLETION_SIZE)
+        self._completions = core.taken_completions.reshape(-1, state.COMPLETION_SIZE)
         self._released_serials = core.released_serials
         self._unsent_size = records["unsent_size"]
         core.source_word, core.receive_capacity = wire.get_source_word(peer_id), receive_capacity
         core.has_error_correction = config.transport.error_correction
         core.output_buffer = self._output_buffer.ctypes.data
         core.symbol_table = self._symbol_table.ctypes.data
+        self._mutex, attributes = ctypes.c_void_p(core.mutex.ctypes.data), (ctypes.c_int64 * 1)()
+        libc.pthread_mutexattr_init(attributes)
+        libc.pthread_mutexattr_settype(attributes, _PTHREAD_MUTEX_RECURSIVE)
+        libc.pthread_mutex_init(self._mutex, attributes)
         self.set_mtu(BASE_MTU)
 
     def set_mtu(self, mtu: int) -> None:
@@ -151,16 +159,18 @@ class FlowCore:
 
     def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
         """The result is a copy, since the kernels move parity within the buffer and may free it."""
-        for source, other_tag, payload, _ in self._deliveries:
-            if (source, other_tag) == (peer_id, tag):
-                return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
-        for slot in self._list_incomplete_slots(peer_id):
-            if slot.tag == tag:
-                chunk_size, count = int(slot.chunk_size), int(slot.chunk_count)
-                buffer = np.empty(count * (chunk_size + 1), np.uint8)
-                ctypes.memmove(buffer.ctypes.data, int(slot["data"]), len(buffer))
-                is_received = buffer[-count:] == state.RECEIVED
-                return PartialPayload(buffer[: slot.payload_size], chunk_size, is_received)
+        with self._lock_records():
+            self._collect_results()
+            for source, other_tag, payload, _ in self._deliveries:
+                if (source, other_tag) == (peer_id, tag):
+                    return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
+            for slot in self._list_incomplete_slots(peer_id):
+                if slot.tag == tag:
+                    chunk_size, count = int(slot.chunk_size), int(slot.chunk_count)
+                    buffer = np.empty(count * (chunk_size + 1), np.uint8)
+                    ctypes.memmove(buffer.ctypes.data, int(slot["data"]), len(buffer))
+                    is_received = buffer[-count:] == state.RECEIVED
+                    return PartialPayload(buffer[: slot.payload_size], chunk_size, is_received)
         return None
 
     def get_round_trip_time(self, peer_id: PeerId) -> float:
@@ -177,6 +187,9 @@ class FlowCore:
             for peer_id, remote in self._remotes.items()
             if remote.connection["first_payload"] or remote.connection["used_slot_count"]
         }
+
+    def get_sent_counts(self) -> ChunkCounts:
+        return ChunkCounts(int(self._core.sent_chunk_count), int(self._core.repaired_chunk_count))
 
     def has_undelivered_payloads(self) -> bool:
         return bool(self._outgoing)
@@ -208,6 +221,14 @@ class FlowCore:
             if (rtt := float(remote.connection["min_rtt"])) < math.inf:
                 counters.max_rtt_ms = max(counters.max_rtt_ms, rtt * 1e3)
 
+    @contextlib.contextmanager
+    def _lock_records(self) -> Iterator[None]:
+        libc.pthread_mutex_lock(self._mutex)
+        try:
+            yield
+        finally:
+            libc.pthread_mutex_unlock(self._mutex)
+
     def _collect_results(self) -> None:
         release_count = state.MAX_RELEASE_COUNT
         while release_count == state.MAX_RELEASE_COUNT:
@@ -216,7 +237,7 @@ class FlowCore:
                 for serial in self._released_serials[:release_count].tolist():
                     del self._outgoing[serial]
             for index in range(notice_count):
-                self._handle_notice(self._core.notices[index])
+                self._handle_notice(self._core.taken_notices[index])
             if completion_count:
                 for row in self._completions[:completion_count].tolist():
                     connection, tag, data, size, chunk_count, lost_count = row

@@ -2,8 +2,11 @@
 
 import contextlib
 import ctypes
+import math
 import socket
 import struct
+import threading
+import time
 
 import numpy as np
 
@@ -23,6 +26,7 @@ from ltps.link.transport.datagram_socket import (
 )
 from ltps.link.transport.delay_queue import create_delay_queue, grow_delay_queue
 from ltps.link.transport.faults import FaultInjector
+from ltps.link.transport.io_thread import NO_DESCRIPTOR, EventCounter, wait_for_input
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import TransportCounters
 
@@ -88,31 +92,50 @@ class FlowSocket(FlowCore):
             records["idle_s"],
         )
         self._io.descriptor, self._io.uses_gso = self._socket.fileno(), uses_gso
-        self._io.link_descriptor = link.udp_socket.fileno()
-        self._io.wakeup_descriptor = link.wakeup.descriptor
+        self._descriptors = link.udp_socket.fileno(), link.wakeup.descriptor
+        self._io.link_descriptor, self._io.wakeup_descriptor = self._descriptors
+        self._may_use_thread = False
+        self._thread: threading.Thread | None = None
+        self._thread_wakeup = EventCounter()
         self._io.input_headers = self._input.headers.ctypes.data
         self._io.output_headers = self._output.headers.ctypes.data
 
     def add_peer(self, peer: Peer) -> None:
         remote = self._remotes.get(peer.peer_id)
         if not remote or remote.peer != peer:
-            super().add_peer(peer)
             self._revisions = None
-            self._resolve_peer(peer)
+            with self._lock_records():
+                super().add_peer(peer)
+                self._resolve_peer(peer)
+
+    def enable_thread(self) -> None:
+        """Run the socket on a thread, except under fault rules, whose state the link shares."""
+        self._may_use_thread, self._revisions = True, None
+
+    def stop_thread(self) -> None:
+        """The next `exchange_datagrams` may start it again."""
+        if self._thread:
+            self._io.loop_descriptor = NO_DESCRIPTOR
+            self._thread_wakeup.add_count(1)
+            self._thread.join()
+            self._thread = self._revisions = None
+            self._core.thread_wakeup, self._core.is_thread_waiting = NO_DESCRIPTOR, False
+            self._io.link_descriptor, self._io.wakeup_descriptor = self._descriptors
 
     def exchange_datagrams(self, handler: PayloadHandler, timer: float) -> tuple[float, bool]:
         """Return when the wait ended, and whether the link's socket is readable."""
-        faults = self._faults
-        if self._revisions != (revisions := (self._network.revision, faults.revision)):
+        if self._revisions != (revisions := (self._network.revision, self._faults.revision)):
+            self._apply_fault_rules()
             self._revisions = revisions
-            source = self._network.get_peer_label(self._network.peer_id)
-            for remote in self._remotes.values():
-                remote.connection["fault_path"] = faults.find_path(source, remote.peer)
-        now, has_link_input, is_queue_full = socket_kernel.run_flows(
-            self._address, self._io_address, faults.arrays, self._delayed, timer
-        )
-        if is_queue_full:
-            self._delayed = grow_delay_queue(self._delayed)
+        if self._thread:
+            now, has_link_input = self._wait_for_thread(timer)
+        else:
+            arguments = self._faults.arrays, self._delayed, 0.0 if self._deliveries else timer
+            now, has_link_input, is_queue_full = socket_kernel.run_flows(
+                self._address, self._io_address, *arguments
+            )
+            if is_queue_full:
+                self._delayed = grow_delay_queue(self._delayed)
         if self._unresolved_peers and now >= self._resolution_time:
             self._resolution_time = now + _RESOLUTION_INTERVAL_S
             peers, self._unresolved_peers = self._unresolved_peers, []
@@ -131,8 +154,40 @@ class FlowSocket(FlowCore):
         counters.socket_overflow_count += read_overflow_count(self._socket)
 
     def close(self) -> None:
+        self.stop_thread()
         super().close()
         self._socket.close()
+
+    def _apply_fault_rules(self) -> None:
+        if len(self._faults.arrays.rules):
+            self.stop_thread()
+        source = self._network.get_peer_label(self._network.peer_id)
+        for remote in self._remotes.values():
+            remote.connection["fault_path"] = self._faults.find_path(source, remote.peer)
+        if self._may_use_thread and not self._thread and not len(self._faults.arrays.rules):
+            self._start_thread()
+
+    def _start_thread(self) -> None:
+        io, wakeup = self._io, self._thread_wakeup.descriptor
+        io.link_descriptor, io.loop_descriptor = NO_DESCRIPTOR, io.wakeup_descriptor
+        io.wakeup_descriptor = self._core.thread_wakeup = wakeup
+        self._core.is_loop_notified = False
+        arguments = FaultInjector().arrays, create_delay_queue(1), math.inf
+        self._thread = threading.Thread(
+            target=lambda: socket_kernel.run_flows(self._address, self._io_address, *arguments),
+            name="ltps-flows",
+            daemon=True,
+        )
+        self._thread.start()
+
+    def _wait_for_thread(self, timer: float) -> tuple[float, bool]:
+        self._collect_results()  # The link's kernel may have taken the thread's wake-up.
+        start_time, (link_descriptor, wakeup) = time.monotonic(), self._descriptors
+        timeout = 0.0 if self._deliveries else timer - start_time
+        _, has_link_input = wait_for_input(wakeup, link_descriptor, timeout)
+        now = time.monotonic()
+        self._idle_s[0] += now - start_time
+        return now, has_link_input
 
     def _verify_path(self, peer: Peer) -> None:
         self._network.add_peer(peer)

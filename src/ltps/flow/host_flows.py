@@ -3,7 +3,7 @@
 import weakref
 from typing import Protocol, cast
 
-from ltps.flow.interfaces import Flows, PartialPayload, Payload
+from ltps.flow.interfaces import ChunkCounts, Flows, PartialPayload, Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.link.transport.host_network import HostNetwork
 
@@ -76,6 +76,9 @@ class HostFlows:
         if self._network.is_local_peer(peer_id):
             return 0.0
         return self._remote_flows.get_round_trip_time(peer_id)
+
+    def get_sent_counts(self) -> ChunkCounts:
+        return self._remote_flows.get_sent_counts()
 
     def count_unsent_bytes(self) -> int:
         return self._remote_flows.count_unsent_bytes()

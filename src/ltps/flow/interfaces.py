@@ -39,8 +39,6 @@ class PartialPayload:
 
 @dataclass(frozen=True, slots=True)
 class ChunkCounts:
-    """Of one payload."""
-
     chunk_count: int
     lost_count: int
     """The chunks whose first transmission did not arrive."""
@@ -75,6 +73,9 @@ class Flows(Protocol):
 
     def get_round_trip_time(self, peer_id: "PeerId") -> float:
         """Return a smoothed estimate in seconds."""
+
+    def get_sent_counts(self) -> ChunkCounts:
+        """Return how many chunks were sent to other hosts, and how often one was sent again."""
 
     def count_unsent_bytes(self) -> int:
         """Return the queued bytes that have not been transmitted once."""

@@ -164,10 +164,12 @@ def take_required_chunk(core: Core, payload: Outgoing) -> tuple[int, bool]:
         group = view_group(payload, payload.repair_cursor)
         bit = _find_lowest_bit(group.lost_mask & ~group.acked_mask)
         group.lost_mask &= ~(1 << bit)
+        core.repaired_chunk_count += 1
         return payload.repair_cursor * GROUP_SIZE + bit, True
     offset = payload.next_chunk * payload.chunk_size
     core.unsent_size -= min(payload.chunk_size, payload.payload_size - offset)
     payload.next_chunk += 1
+    core.sent_chunk_count += 1
     return payload.next_chunk - 1, False
 
 

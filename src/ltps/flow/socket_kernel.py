@@ -23,6 +23,7 @@ INPUT_MESSAGE_COUNT = 16
 INPUT_MESSAGE_SIZE = 2**16
 _MAX_OVERTIME_S = 0.001
 """While datagrams can be sent or read, Python waits this long after it has got work."""
+_MAX_WAIT_S = 1.0
 _COALESCING_S = 0.0002
 """The pause between reads within a quantum, which saves a wake-up per datagram."""
 
@@ -31,6 +32,8 @@ class SocketState(Record):
     descriptor: int
     link_descriptor: int
     wakeup_descriptor: int
+    loop_descriptor: int = NO_DESCRIPTOR
+    """While a thread runs the kernel, the eventfd that tells the event loop of results."""
     uses_gso: bool
     input_headers: int
     output_headers: int
@@ -95,10 +98,10 @@ def _queue_datagram(io: SocketState, address: int, data: int, size: int, can_joi
 
 
 @jitable
-def _send_output(
+def _queue_output(
     core: Core, io: SocketState, faults: FaultArrays, delayed: DelayQueue, now: float
 ) -> None:
-    """Pass the output through the fault rules, and send it with the delayed datagrams now due."""
+    """Pass the output through the fault rules, and queue it with the delayed datagrams now due."""
     for index in range(core.output_count):
         datagram = core.output[index]
         connection, size = state.view_connection(datagram.connection), datagram.datagram_size
@@ -124,7 +127,6 @@ def _send_output(
         row = delay_queue.pop_row(delayed)
         item, data = delayed.datagrams[row], get_pointer(delayed.rows[row])
         _queue_datagram(io, item.address, data, item.datagram_size, item.descriptor != 0)
-    _flush_messages(io)
 
 
 @jitable
@@ -137,6 +139,8 @@ def _read_input(core: Core, io: SocketState) -> bool:
         io.descriptor, io.input_headers, INPUT_MESSAGE_COUNT, abi.MSG_DONTWAIT, 0
     )
     real_ns, now = native.read_clock_ns(native.CLOCK_REALTIME), native.read_time()
+    state.lock_core(core)
+    core.is_thread_waiting = False
     for index in range(count):
         header = _view_header(io.input_headers, index)
         control = view_words(header[abi.CONTROL], abi.CONTROL_WORD_COUNT)
@@ -149,6 +153,7 @@ def _read_input(core: Core, io: SocketState) -> bool:
             if core.completion_count < state.MAX_INPUT_COUNT:
                 length = min(segment_size, size - offset)
                 receive_datagram(core, data + offset, length, arrival_time, now)
+    state.unlock_core(core)
     if count < INPUT_MESSAGE_COUNT:
         io.empty_time = start_time
     return count == INPUT_MESSAGE_COUNT
@@ -173,29 +178,46 @@ def run_flows(
 ) -> tuple[float, bool, bool]:
     """Run until a payload is complete, `timer` is reached, or another descriptor is readable.
 
-    Return the time, whether the link's socket is readable, and whether `delayed` must grow.
+    On a thread, run until `loop_descriptor` is cleared. Return the time, whether the link's socket
+    is readable, and whether `delayed` must grow.
     """
     core, io = state.view_core(core_address), state.view_array(io_address, 1, _SOCKET_STATE)[0]
     now, wait_end, has_link_input = native.read_time(), 0.0, False
     due_time, core.has_partial_input = max(timer, now), False
+    is_threaded, is_crowded = core.thread_wakeup != NO_DESCRIPTOR, False
     while delay_queue.has_room_for_batch(delayed, faults):
-        is_coalescing = core.has_partial_input and wait_end > now
-        timeout = min(wait_end - now, _COALESCING_S) if is_coalescing else wait_end - now
+        is_coalescing = (core.has_partial_input or is_crowded) and wait_end > now
+        timeout = min(wait_end - now, _COALESCING_S if is_coalescing else _MAX_WAIT_S)
         descriptor = NO_DESCRIPTOR if is_coalescing else io.descriptor
         is_readable, has_link_input, is_woken = _wait_for_input(io, descriptor, timeout)
-        io.idle_s += native.read_time() - now if timeout > 0 else 0.0
+        if timeout > 0 and not is_threaded:
+            io.idle_s += native.read_time() - now
         core.has_partial_input = False
-        has_input = (is_readable or is_coalescing) and _read_input(core, io)
+        has_input = (is_readable or is_coalescing) and not is_crowded and _read_input(core, io)
+
+        state.lock_core(core)
         now = native.read_time()
         wait_end = fill_output(core, now)
-        _send_output(core, io, faults, delayed, now)
+        _queue_output(core, io, faults, delayed, now)
         is_busy = has_input or wait_end <= now
-        if core.completion_count or core.notice_count or has_link_input or is_woken:
+        has_results = core.completion_count + core.notice_count > 0
+        is_crowded = core.completion_count > state.MAX_INPUT_COUNT // 4
+        needs_notification = is_threaded and has_results and not core.is_loop_notified
+        core.is_loop_notified, core.is_thread_waiting = has_results, is_threaded and not is_busy
+        loop_descriptor = io.loop_descriptor
+        state.unlock_core(core)
+        if is_threaded and loop_descriptor == NO_DESCRIPTOR:
+            due_time, is_busy = now, False
+        elif needs_notification:
+            native.eventfd_write(loop_descriptor, 1)
+        _flush_messages(io)
+
+        if not is_threaded and (has_results or has_link_input or is_woken):
             due_time = min(due_time, now)
         now = native.read_time()
-        is_crowded = core.completion_count > state.MAX_INPUT_COUNT // 4
-        if now >= due_time + _MAX_OVERTIME_S * is_busy or is_crowded:
+        if now >= due_time + _MAX_OVERTIME_S * is_busy or (is_crowded and not is_threaded):
             return now, has_link_input, False
-        wait_end = min(wait_end, due_time, delay_queue.get_release_time(delayed))
-        wait_end *= not is_busy
+        wait_end = (
+            0.0 if is_busy else min(wait_end, due_time, delay_queue.get_release_time(delayed))
+        )
     return now, has_link_input, True

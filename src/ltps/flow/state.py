@@ -14,7 +14,7 @@ from numba.extending import register_jitable
 from ltps.flow.wire import MAX_CHUNK_SIZE, SLOT_COUNT
 from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Record, Words, jitable
 from ltps.link.erasure_code import Interpolator, SymbolSet
-from ltps.tensors.memory import bind_symbol, libc
+from ltps.tensors.memory import bind_symbol, get_pointer, libc
 
 HISTORY_WORD_COUNT = 64
 ACK_REDUNDANCY = 4
@@ -38,6 +38,8 @@ malloc = bind_symbol(libc, "malloc", "p", "p")
 calloc = bind_symbol(libc, "calloc", "pp", "p")
 free = bind_symbol(libc, "free", "p")
 memset = bind_symbol(libc, "memset", "pip", "p")
+_lock_mutex = bind_symbol(libc, "pthread_mutex_lock", "p")
+_unlock_mutex = bind_symbol(libc, "pthread_mutex_unlock", "p")
 
 
 class LossCounts(Record):
@@ -263,6 +265,12 @@ class Notice(Record):
 
 
 class Core(Record):
+    mutex: Annotated[Words, int, 8]
+    """A recursive `pthread_mutex_t` for all records, since a thread may run the socket."""
+    thread_wakeup: int = -1
+    """That thread's eventfd, if it exists."""
+    is_thread_waiting: bool
+    is_loop_notified: bool
     source_word: int
     max_chunk_size: int
     has_error_correction: bool
@@ -280,6 +288,8 @@ class Core(Record):
     unknown_count: int
     duplicate_count: int
     recovered_count: int
+    sent_chunk_count: int
+    repaired_chunk_count: int
     has_partial_input: bool
     """The last chunk did not end its sender's quantum."""
     nonce: Annotated[Words, int, 2]
@@ -293,6 +303,9 @@ class Core(Record):
     completions: Annotated[Words, int, MAX_INPUT_COUNT * COMPLETION_SIZE]
     notice_count: int
     notices: Annotated[np.ndarray, Notice, MAX_NOTICE_COUNT]
+    taken_completions: Annotated[Words, int, MAX_INPUT_COUNT * COMPLETION_SIZE]
+    taken_notices: Annotated[np.ndarray, Notice, MAX_NOTICE_COUNT]
+    """Copies, which Python reads without the mutex."""
     released_serials: Annotated[Words, int, MAX_RELEASE_COUNT]
     plaintext: Annotated[Words, int, MAX_CHUNK_SIZE // 8]
     symbol_table: int
@@ -374,6 +387,16 @@ def allocate_record(size: int) -> int:
     if not address:
         raise MemoryError("calloc failed for a record of the flow transport")
     return address
+
+
+@jitable
+def lock_core(core: Core) -> None:
+    _lock_mutex(get_pointer(core.mutex))
+
+
+@jitable
+def unlock_core(core: Core) -> None:
+    _unlock_mutex(get_pointer(core.mutex))
 
 
 @jitable

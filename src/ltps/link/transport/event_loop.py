@@ -151,6 +151,8 @@ class EventLoop:
                 self._run_iteration(_DiscardingNode(), now + _LINGER_POLL_INTERVAL_S)
         finally:
             self._stalls.close()
+            if self.flows:
+                self.flows.stop_thread()
             self._socket.wait_until_sent()
             self._is_stopping = False
             self._events.emit(self.collect_counters())
@@ -202,7 +204,9 @@ class EventLoop:
         if identity.role in ("server", "relay", "worker"):
             request_short_time_slice()
         has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
-        if identity.role in ("server", "relay") and has_enough_cpus and not self.flows:
+        if identity.role in ("server", "relay") and has_enough_cpus and self.flows:
+            self.flows.enable_thread()
+        elif identity.role in ("server", "relay") and has_enough_cpus:
             self._socket.start_sender_thread()
             self._rate_sample = time.monotonic(), 0
         elif identity.role == "coordinator":
