@@ -93,13 +93,13 @@ while is_successor and not (DIRECTORY / "end").exists():
     time.sleep(0.02)
 with Trainer(model, SGD(model.parameters(), lr=2)) as trainer:
     (DIRECTORY / f"{trainer.worker_index}.pid").write_text(str(os.getpid()))
-    substitution_count = 0
+    ltps.torch.mark_transient(substitution_counter := itertools.count(1))  # It stays stateless.
     for ids in trainer.iterate_batches(load_batch):
         if (trainer.worker_index, trainer.step_index, trainer.generation) == (0, 15, 1):
             (DIRECTORY / "killed").touch()
             os.kill(int((DIRECTORY / "1.pid").read_text()), 9)
         if trainer.partition_index != trainer.worker_index:
-            if (substitution_count := substitution_count + 1) == 3:
+            if next(substitution_counter) == 3:
                 # The substitutes' turns alternate, so this is the step of the next one.
                 (DIRECTORY / "new_end").write_text(str(trainer.step_index + 2))
                 (DIRECTORY / "new_end").rename(DIRECTORY / "end")
