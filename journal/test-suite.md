@@ -41,6 +41,9 @@ At 4,067 tests, `.ci/run` took 27 minutes on 32 cores with 17 processes.
 - pip spent 33 of its 84 s compiling bytecode on one core. `compileall -j 0` now does that. Debian's packages (22 s) install beside pip, and mypy (27 s) runs beside the kernels' compilation.
 - Fixed waits were no lever: the literal sleeps of 2 s or more add up to under 3 minutes, of about 400 in all processes.
 
+With 22 processes, 4,439 tests then took 15.7 minutes, at about 75% CPU use. That is one run, with an existing virtual environment, and other changes had also replaced tests.
+The processes ended within 63 s of each other. The last one was in `known_issues`, which now starts early too.
+
 `make test-quick` lists its files in `tests/support/quick_tests.py`. "Every test without a job" was the first idea, but those take about 70 core-minutes, and some need root.
 The list had 1,101 tests, and took 148 s on three cores, without capabilities and without system programs on `PATH`.
 
