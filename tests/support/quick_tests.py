@@ -12,23 +12,23 @@ WHOLE_FILES = {
     "buckets": "rows",
     "exchange": "absent_relay chunks clipping encoding error_feedback first_step later_stages "
     "loss_limit outbox rerouting step_description",
-    "faults": "*",
+    "faults": "fault_injector",
     "launcher": "config event_log imports log_sync releases supervisor",
     "link": "endpoint parity parsers shared_memory",
     "recovery": "connectivity drain_requests lost_relays membership rebalancing replica_sites",
     "simulation": "lost_readers reader_tracker",
-    "storage": "dynamic_table export fuzz initializers model optimizers parts slots store* "
-    "warm_start",
+    "storage": "dynamic_table export fuzz initializers model optimizers parts slots store "
+    "store_service warm_start",
     "tables": "dynamic_embedding id_prediction load_hooks serving",
     "training": "divergence gradient_edits gradient_norm nested_ids pooled_metrics refusals "
     "rotation schedule serialization",
-    "workloads": "*",
+    "workloads": "padding route_ranker",
 }
 """By directory, the NAME of each test_NAME.py. Tests that use the `jobs` fixture are omitted."""
 SAMPLED_FILES = {
     "buckets": "seeds",
     "exchange": "late_workers private_stage",
-    "flow": "*",
+    "flow": "delivery flow_socket host_flows rates",
     "recovery": "run_tracker simulated_handovers",
     "simulation": "average_metrics relays seeds sequential_steps",
     "training": "loader_positions loop_counters remote_table script_variables",
@@ -48,7 +48,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def is_listed(path: Path, names_by_directory: dict[str, str]) -> bool:
     names = names_by_directory.get(path.parent.name, "").split()
-    return any(fnmatch(path.name, f"test_{name}.py") for name in names)
+    return path.stem.removeprefix("test_") in names
 
 
 def list_job_patterns(path: Path) -> list[str]:
