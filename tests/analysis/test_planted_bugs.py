@@ -21,6 +21,7 @@ from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.workload import WorkloadOptions
+from ltps.tensors.shard_state import ShardState
 
 LOSSY = Scenario(
     seed=1,
@@ -160,7 +161,12 @@ def restore_the_previous_checkpoint(monkeypatch):
 
 
 def restore_without_loading(monkeypatch):
-    monkeypatch.setattr(restore, "load_shard_part", lambda *arguments: None)
+    load_shard_part = restore.load_shard_part
+
+    def load_into_other_states(states, *arguments):
+        return load_shard_part([ShardState(item.layout, item.shard) for item in states], *arguments)
+
+    monkeypatch.setattr(restore, "load_shard_part", load_into_other_states)
 
 
 def ignore_the_loss_limit(monkeypatch):
