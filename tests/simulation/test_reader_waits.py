@@ -1,5 +1,6 @@
 """Training waits for readers wherever the coordinator fails, and for nothing else."""
 
+import dataclasses
 from collections import defaultdict
 
 import pytest
@@ -192,12 +193,23 @@ def test_rejoining_worker_skips_no_step_during_a_handover():
     assert all(items == list(range(items[0], items[-1] + 1)) for items in steps.values())
 
 
+def iterate_timings(scenario_seed):
+    """Yield simulations of one scenario's faults. Any change of a message's size moves a race."""
+    scenario = generate_restart_scenario(scenario_seed)
+    for seed in range(40):
+        yield Simulation(dataclasses.replace(scenario, seed=seed))
+    pytest.fail(f"no timing of scenario {scenario_seed} had the expected wait")
+
+
 def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():
-    """The new leader waits for the paused worker in step 7, and for a rejoining one in step 10."""
-    result = Simulation(generate_restart_scenario(1004399)).run()
-    assert not result.violations
-    waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
-    assert {item["step"] for item in waits} >= {7, 8, 9, 10}
+    """The new leader waits for the paused worker, and three steps later for a rejoining one."""
+    for simulation in iterate_timings(1004399):
+        result = simulation.run()
+        assert not result.violations
+        waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
+        steps = {item["step"] for item in waits}
+        if any(steps.issuperset(range(step, step + 4)) for step in steps):
+            break
 
 
 def assert_unexplained_miss(simulation):
@@ -222,10 +234,6 @@ def test_wait_without_an_unread_partition_is_a_violation(monkeypatch, faults):
 
 def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
     """The leader's pause of 408 ms does not account for a worker's further 600 ms."""
-    simulation = Simulation(generate_restart_scenario(1209546))
-    simulation.run_until_version(40)
-    # A leader would time the whole delay as a wait for the rejoining worker.
-    monkeypatch.setattr(ReaderTracker, "reclaim_partition", lambda *_: False)
     must_wait, end_times = WorkerControl.must_wait_for_readers, {}
 
     def extend_wait(control, step):
@@ -234,8 +242,17 @@ def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
             end_times[control] = now + 0.6
         return is_waiting or now < end_times.get(control, 0)
 
-    monkeypatch.setattr(WorkerControl, "must_wait_for_readers", extend_wait)
-    assert_unexplained_miss(simulation)
+    for simulation in iterate_timings(1209546):
+        simulation.run_until_version(40)
+        with monkeypatch.context() as patch:
+            # A leader would time the whole delay as a wait for the rejoining worker.
+            patch.setattr(ReaderTracker, "reclaim_partition", lambda *_: False)
+            patch.setattr(WorkerControl, "must_wait_for_readers", extend_wait)
+            result = simulation.run()
+        assert result.outcome.exit_code == ExitCode.FINISHED
+        if end_times:
+            break
+    assert any("promise 3" in violation for violation in result.violations)
 
 
 def test_wait_counts_until_a_new_leader_decides_on_it():
