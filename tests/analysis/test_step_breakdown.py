@@ -84,14 +84,15 @@ def test_run_queue_delay_after_the_last_completed_step_names_no_server():
 
 
 def test_slow_link_between_servers(baseline):
-    report = run_report(rules=[FaultRule(source="server:1", destination="server:2", delay_ms=60)])
-    # The link delays the sums of server:1, and the parameters of the workers behind server:2.
+    # Shard 1 has neither of the rows that all workers share.
+    report = run_report(rules=[FaultRule(source="server:0", destination="server:1", delay_ms=60)])
+    # The link delays the sums of server:0, and the parameters of the workers behind server:1.
     # The phase between the sites divides the delay between those two parts.
     shard_ms = report.step_breakdown.parts_ms["shard"] - baseline.step_breakdown.parts_ms["shard"]
     assert 30 < shard_ms < 72
     assert_increases(report, baseline, shard=shard_ms, transfer=60 - shard_ms)
     (last,) = report.step_breakdown.last_nodes
-    assert (last.receiver, last.node) in [("shard", "server:1"), ("shard", "server:2")]
+    assert (last.receiver, last.node) in [("shard", "server:0"), ("shard", "server:1")]
 
 
 @pytest.mark.parametrize(
