@@ -67,6 +67,11 @@ One CUBIC flow shares 200 Mbit/s with a training job. Cells are the share of the
 | Delay does not lower the rate below 60% of the highest delivery rate | 65%, 36% | 91%, 23% |
 | After an overflow, aim at half of the queue that overflowed | 66%, 34% | 75%, 34% |
 | 50% instead of 60% | 58%, 44% | 75%, 36% |
+| The socket's thread | 67%, 34% | 76%, 31% |
+| 45% (chosen; two runs, with the second experiment below) | 43-50%, 51-57% | 70-71%, **31%** |
+
+The aim of 35% for TCP is missed behind the 64 KiB queue. A floor of 35% and a third of the overflowed queue gave TCP 32-33%, and doubled the virtual steps with noise.
+Keeping the reduced target after concluding that a loss below 8% is random changed nothing, and was removed.
 
 Without that floor on the rate, a step of the `tcp` scenario took 1,286 ms instead of 208. A job that starts behind a queue that TCP already fills never measures the link,
 and gets less; that was not measured.
@@ -95,7 +100,7 @@ state the link's kernel shares, it stays on the event loop's thread.
 | `one-payload` | 2.9 | 2.4 |
 | **Worse:** `unlimited`; its CPU time | 42; 43 | 45; 53 |
 
-The other figures of this file and of the docs were measured with one thread.
+On an idle machine, two threads take 100-101 ms for `reference` and 115-117 ms for `wide-link`. Unless stated, the other figures here and in the docs are those of one thread.
 
 ## What the link no longer sees
 

@@ -16,7 +16,7 @@ INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
 INITIAL_LOCAL_RATE = 20e6
 _MIN_RATE = 10_000.0
-_COMPETING_SHARE = 0.5
+_COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
 _RATE_GAIN = 0.4
