@@ -252,6 +252,7 @@ def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
         assert result.outcome.exit_code == ExitCode.FINISHED
         if end_times:
             break
+        assert not result.violations
     assert any("promise 3" in violation for violation in result.violations)
 
 
