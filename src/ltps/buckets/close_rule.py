@@ -278,7 +278,7 @@ class CloseRule:
         return now + self._get_grace()
 
     def _end_critical_buckets(self, inbox: StepInbox, now: float) -> None:
-        timer, due_workers = self.timer, sum(self._roster.get_due_clients(inbox.step).values())
+        timer, due_workers = self.timer, self._roster.get_due_workers(inbox.step)
         is_in_time = now < timer.expiry_time
         for site, mask in self._site_masks.items():
             names, due_count = (

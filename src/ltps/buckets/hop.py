@@ -147,7 +147,7 @@ class Hop(abc.ABC):
         return parts
 
     def _log_step(self, inbox: StepInbox, now: float, estimate_ratio: float = 0.0) -> None:
-        worker_count = sum(self.roster.get_due_clients(inbox.step).values()).bit_count()
+        worker_count = self.roster.get_due_workers(inbox.step).bit_count()
         data = inbox.gatherings[FIRST_TILE].combine_descriptions().hyperparameters
         checksum = zlib.crc32(data) if data else None
         self._log.log_step(inbox.step, worker_count, checksum, now, estimate_ratio)

@@ -308,7 +308,7 @@ class Owner(Hop):
             rows.add_rows(*correction)
         if not gathering.outstanding or description.norm_limit:
             return
-        due_workers = sum(self.roster.get_due_clients(gathering.step).values())
+        due_workers = self.roster.get_due_workers(gathering.step)
         present_count = (due_workers & gathering.get_contributors()).bit_count()
         late_count = sum(
             item.absent_workers for item in self._rule.measure_sites(gathering)

@@ -4,7 +4,9 @@ A client reports its members, and so for which steps it is due. Only a worker's 
 membership at an eviction, since only that hop knows what it has accepted.
 """
 
+import functools
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -79,6 +81,10 @@ class Roster:
                 )
             }
         return self._due_clients[step]
+
+    def get_due_workers(self, step: int) -> int:
+        """Return the union over the clients: two aggregators of a site have the same workers."""
+        return functools.reduce(operator.or_, self.get_due_clients(step).values(), 0)
 
     def get_starting_workers(self, step: int) -> int:
         return create_mask(item for item in self.iterate_members() if item.first_step == step)
