@@ -1,9 +1,8 @@
 """The part of promise 5 on late workers: the lateness budget, and the estimates for them."""
 
-import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ltps.analysis.verification.check import FRACTION_TOLERANCE
 from ltps.analysis.verification.history import History, ProcessLog
@@ -20,8 +19,10 @@ class _Absences:
     """Sums over the shards of one step."""
 
     estimated_count: float = 0.0
-    worker_count: float = 0.0
+    shard_counts: Counter[str] = field(default_factory=Counter)
+    """By absent worker. Two aggregators of its site may serve the same shard."""
     relay_count: int = 0
+    has_absent_server: bool = False
 
 
 class LatenessAudit:
@@ -64,18 +65,25 @@ class LatenessAudit:
             self._balances[key] = min(max(balance - spent, 0) + refill, capacity)
 
     def _count_absences(self, event: StepClosed) -> None:
-        roles = [name.partition(":")[0] for site in event.sites for name in site.absent_senders]
+        names = [name for site in event.sites for name in site.absent_senders]
+        roles = [name.partition(":")[0] for name in names]
         if roles or event.estimate_ratio:
             absences, ratio = self._absences[event.generation, event.step], event.estimate_ratio
             absences.estimated_count += event.worker_count * ratio / (1 + ratio)
-            worker_count = roles.count("worker") * event.served_shard_count
-            absences.worker_count += math.inf if "server" in roles else worker_count
+            for name in names:
+                if name.startswith("worker:"):
+                    absences.shard_counts[name] += event.served_shard_count
+            absences.has_absent_server |= "server" in roles
             absences.relay_count += roles.count("relay")
 
     def check_estimates(self) -> Iterator[str]:
         """Shards may stand in for no more workers than the hops logged as absent."""
         for (generation, step), absences in sorted(self._absences.items()):
-            count = absences.worker_count + absences.relay_count * self._relay_size
+            if absences.has_absent_server:
+                continue
+            shard_count = self._history.get_settings(generation).cluster.shard_count
+            count = sum(min(item, shard_count) for item in absences.shard_counts.values())
+            count += absences.relay_count * self._relay_size
             # A server's log can begin or end between the shards of one step.
             steps, forwarding = range(step - 1, step + 2), self._history.forwarding[generation]
             has_logs = all(map(forwarding.has_all_logs, steps))

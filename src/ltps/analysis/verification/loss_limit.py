@@ -40,7 +40,8 @@ class LossLimitCheck(PromiseCheck):
             for problem in self._lateness.add_closed_step(log, event):
                 self.add_violation(f"{describe_step(log, event)}: {problem}")
         if isinstance(event, StepDelayed):
-            self._delayed_steps.add((log, event.hop, event.shard, event.generation, event.step))
+            if event.hop != "relay":  # Only `_find_problems` removes entries, and it skips relays.
+                self._delayed_steps.add((log, event.hop, event.shard, event.generation, event.step))
             if event.cause == "discards":
                 window = event.step // DISCARD_WINDOW_STEP_COUNT
                 self._delayed_windows.add(
