@@ -128,14 +128,6 @@ class Owner(Hop):
         return {tiles[bucket]: version for bucket, version in self._tile_versions.items()}
 
     @property
-    def _is_between_steps(self) -> bool:
-        """Until then, early replies would compete with the critical traffic."""
-        inbox = self._open.inbox
-        return not (
-            inbox.has_closed_bucket and (inbox.open_critical_count or self._open.held_updates)
-        )
-
-    @property
     def lacks_batches(self) -> bool:
         """Whether gradient of the closed steps may still arrive, or an estimate is uncorrected."""
         return self._get_settled_step() < self.version or bool(self._corrections)
@@ -211,8 +203,12 @@ class Owner(Hop):
             self._tile_versions[bucket] = self.version + 1
             self._publish_tile(bucket, is_exact=True)
 
-    def poll(self, now: float) -> float:
-        """Complete at most one step, or send one early reply, so that input does not wait long."""
+    def poll(self, now: float, received_version: int) -> float:
+        """Complete at most one step, or send one early reply, so that input does not wait long.
+
+        `received_version` is the aggregator's. Until that is current, early replies would compete
+        with the critical traffic of other servers on the site links.
+        """
         current, gatherings = self._open, self._take_changed_gatherings(now)
         if any(gathering.step < self.version for gathering in gatherings):
             self._remove_settled_steps()
@@ -230,7 +226,7 @@ class Owner(Hop):
         if self._has_reads:
             self._has_reads = False
             self._rows.send_final_replies()
-        elif self._is_between_steps and self._rows.send_early_reply():
+        elif received_version >= self.published_version and self._rows.send_early_reply():
             return now
         else:
             return now if self._inbox.changed else self._scan_time

@@ -145,7 +145,8 @@ class ServerBuckets:
             return math.inf
         try:
             self._deliver_local_items(now)
-            timer = min(self._aggregator.poll(now), self._owner.poll(now))
+            timer = self._aggregator.poll(now)
+            timer = min(timer, self._owner.poll(now, self._aggregator.upstream.dense_version))
         except HyperparameterMismatchError as error:
             self.failure = str(error)
             return math.inf
