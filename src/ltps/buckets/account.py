@@ -17,6 +17,7 @@ class Account:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._totals = GradientAccount()
+        self._initial_counts = context.flows.get_sent_counts()
         self._pending: dict[int, tuple[int, int]] = {}
         """By step: the numbers of rows and of chunks."""
 
@@ -45,6 +46,15 @@ class Account:
             totals.applied += row_count
             totals.accepted_chunk_count += chunk_count
             totals.sealed_chunk_count += chunk_count
+        # The transport counts repairs for all payloads, so gradients get their share.
+        counts, initial = self._context.flows.get_sent_counts(), self._initial_counts
+        fraction = (counts.lost_count - initial.lost_count) / max(
+            counts.chunk_count - initial.chunk_count, 1
+        )
+        repair_count = max(
+            round(fraction * totals.sent_chunk_count), totals.retransmitted_chunk_count
+        )
+        totals.retransmitted_chunk_count = repair_count
         return msgspec.structs.replace(totals, oldest_pending_step=min(self._pending, default=None))
 
     def close(
