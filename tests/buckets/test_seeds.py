@@ -61,3 +61,14 @@ def test_only_a_model_without_momentum_closes_steps_without_a_slow_worker(needs_
     assert ("worker:3" in absent_names) != needs_complete_steps
     assert bool(result.counts["estimates"]) != needs_complete_steps
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
+
+
+@pytest.mark.parametrize("staleness_bound", [0, 1])
+def test_shared_rows_close_if_they_overtake_the_previous_private_rows(staleness_bound):
+    settings = {"cluster.worker_count": 4, "cluster.sites": ["a"], "sync.step_deadline_ms": None}
+    config = create_config(settings | {"sync.staleness_bound": staleness_bound})
+    workload = WorkloadOptions(compute_s=0.01, weight_gradient_fraction=0.3)
+    result = Simulation(Scenario(0, config, workload, [FaultRule(drop=0.1, delay_ms=5)])).run()
+
+    assert not result.violations
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]

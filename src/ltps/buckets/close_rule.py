@@ -88,6 +88,7 @@ class CloseRule:
             return math.inf
         statuses, expiry_time = list[SiteStatus](), self._get_expiry_time(gathering)
         if self._awaits_earlier_steps(gathering, now >= expiry_time):
+            self._inbox.blocked[gathering] = None
             return expiry_time if now < expiry_time else math.inf
         if gathering.outstanding:
             if now < expiry_time and not self._may_reach_quorum(gathering):

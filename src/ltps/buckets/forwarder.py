@@ -301,7 +301,6 @@ class Forwarder(Hop):
             is_due = not gathering.outstanding or (self._is_relay and gathering.parts)
             if is_due and not gathering.is_finished:
                 self._forward_sum(gathering)
-                self._scan_time = now  # A later step may have waited for it.
         elif (
             (gathering.inflows or gathering.outstanding)
             and not self._holds_private_rows(gathering, now)

@@ -158,6 +158,8 @@ class Inbox:
         self.steps: dict[int, StepInbox] = {}
         self.changed: dict[Gathering, None] = {}
         """An ordered set of those that may have become closable."""
+        self.blocked: dict[Gathering, None] = {}
+        """Likewise, of those that wait for a gradient of an earlier step."""
         self.needs_complete_steps = False
 
     def open_step(self, step: int) -> StepInbox:
@@ -253,6 +255,8 @@ class Inbox:
         if header.bucket != PRIVATE and inbox.open_critical_count:
             inbox.arrival_times[client] = now
         self.changed[gathering] = None
+        if self.blocked and not gathering.outstanding:
+            self.changed, self.blocked = self.changed | self.blocked, {}
 
     def _accept_part(self, gathering: Gathering, inflow: Inflow, part: Part) -> None:
         description, provenance = part.header.description, part.header.provenance
