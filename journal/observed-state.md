@@ -44,6 +44,12 @@ Before the encoder stopped formatting a path for each item, the three records to
 The first version lost the results of one silently: a list comprehension over the batches. That is now named, and the loop has a `for` statement.
 As one-worker jobs with real processes, all 40 then gave the same model and result without a warning, after SIGTERM and after SIGKILL.
 
+A tester that had read only the docs wrote 40 other loops, and ran each with five stop signals and one kill. By the worst result of each (model-labelled):
+33 were exact, 3 exact with a false warning, 2 different and named, and **2 silently different**. The aim was at least 36 exact, no false warning and none silent.
+
+- Silent: `LoaderSource.open_loop` starts a pass before the variables are restored, so a `WeightedRandomSampler` draws from outdated weights. And `bar.n` of a progress bar is not observed.
+- False warnings: `weight = 0.5 + train_epoch(weight)`, and "never stepped" for a scheduler in `state` when the job is stopped in its first epoch.
+
 ## Wrong guesses
 
 - **That all state is in variables.** The interpreter's stack holds a comprehension's list, a `for` loop's range, and `total` in `total += train_epoch()`.
