@@ -1,19 +1,20 @@
 """A restore must give the same model, or a warning, whatever reads a changed value."""
 
-import pytest
-
-from tests.known_issues.support import create_case
+from tests.known_issues.support import mark_known_issue
+from tests.support.scripts import STOP_SIGNAL, assert_resume_equals_pytorch
 from tests.training.test_epoch_decisions import train_script
 
 SAMPLER_WEIGHTS = """
-weights = torch.ones(8)
-with ltps.torch.Trainer(model, optimizer) as trainer:
+torch.manual_seed(0)
+model, weights = UseCounts(32), torch.ones(32)
+with Trainer(model, SGD(model.parameters(), 1)) as trainer:
     for epoch in range(3):
-        sampler = torch.utils.data.WeightedRandomSampler(weights, 4)
-        loader = torch.utils.data.DataLoader(range(8), batch_size=None, sampler=sampler)
-        for batch in trainer.iterate_batches(loader):
-            train_batch(batch)
-            weights[batch] *= 0.001
+        sampler = data.WeightedRandomSampler(weights, 16)
+        for ids in trainer.iterate_batches(data.DataLoader(range(32), 4, sampler=sampler)):
+            if trainer.step_index == 4:
+                wait_for_stop_signal()
+            trainer.minimize_loss(model(ids))
+            weights[ids] *= 0.001
 """
 PROGRESS_COUNT = """
 import tqdm
@@ -25,13 +26,12 @@ with ltps.torch.Trainer(model, optimizer) as trainer, tqdm.tqdm(total=12) as bar
 """
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        create_case("sampler", "an epoch's indices precede the restore", SAMPLER_WEIGHTS),
-        create_case("progress_bar", "progress bars are not observed", PROGRESS_COUNT),
-    ],
-)
-def test_resume_at_the_start_of_an_epoch_trains_the_same_steps(tmp_path, script):
-    expected = train_script(tmp_path, script, {})
-    assert train_script(tmp_path, script, {4: "preemption"}) == expected
+@mark_known_issue("an epoch's indices are drawn before the weights are restored")
+def test_resume_at_the_start_of_an_epoch_samples_with_the_changed_weights(jobs):
+    assert_resume_equals_pytorch(jobs, SAMPLER_WEIGHTS, [STOP_SIGNAL])
+
+
+@mark_known_issue("progress bars are not observed")
+def test_resume_keeps_a_progress_count_that_the_training_reads(tmp_path):
+    expected = train_script(tmp_path, PROGRESS_COUNT, {})
+    assert train_script(tmp_path, PROGRESS_COUNT, {8: "preemption"}) == expected
