@@ -47,7 +47,7 @@ As one-worker jobs with real processes, all 40 then gave the same model and resu
 A tester that had read only the docs wrote 40 other loops, and ran each with five stop signals and one kill. By the worst result of each (model-labelled):
 33 were exact, 3 exact with a false warning, 2 different and named, and **2 silently different**. The aim was at least 36 exact, no false warning and none silent.
 
-- Silent: `LoaderSource.open_loop` starts a pass before the variables are restored, so a `WeightedRandomSampler` draws from outdated weights. And `bar.n` of a progress bar is not observed.
+- Silent: a `WeightedRandomSampler` that is built between epochs has outdated weights. Restoring the variables before `seek_position` did not help, probably because it has copied them by then. And `bar.n` of a progress bar is not observed.
 - False warnings: `weight = 0.5 + train_epoch(weight)`, and "never stepped" for a scheduler in `state` when the job is stopped in its first epoch.
 
 ## Wrong guesses

@@ -26,7 +26,7 @@ with ltps.torch.Trainer(model, optimizer) as trainer, tqdm.tqdm(total=12) as bar
 """
 
 
-@mark_known_issue("an epoch's indices are drawn before the weights are restored")
+@mark_known_issue("the sampler is built before its weights are restored")
 def test_resume_at_the_start_of_an_epoch_samples_with_the_changed_weights(jobs):
     assert_resume_equals_pytorch(jobs, SAMPLER_WEIGHTS, [STOP_SIGNAL])
 
