@@ -28,6 +28,17 @@ for a range of slots, and the owner of its shards. Relays and aggregators are on
 `reference` with fp32 values, 10% loss, 200 Mbit/s and MTU 1500, on an otherwise idle 32-core virtual machine: mean steps in ms, of 50 to 100 steps.
 The variants of a table alternated. Its host was shared, and the later tables had runs with much CPU steal.
 
+    LTPS_EXCHANGE=buckets python -m benchmarks.compare --conditions limited-10 --systems ltps-fp32 ltps --seeds 0 --set job.step_count=80 --no-calibration
+
+| Unpatched | fp32 | `"compact"` | `tcp-current`, 20 steps |
+|---|---|---|---|
+| db24485 | 398, 422, 387 | 141, 136, 139 | 624, 605, 576 |
+| The bucket exchange at b17a9aa | 359, 404, 407 | 128, 135, 131 | |
+
+**With hashed homes, it is no faster than the old exchange.** In another series, its `"compact"` took 139, 145 and 131, and the defaults of 55b1c05 took 113, 110 and 102
+with a worse held-out loss: 1.71-1.72 against 1.64-1.65.
+
+In all tables below, a temporary patch put server i in site `i % 3`, so that each site's slots match its own shards. That may be why their hashed runs are faster; it was not measured alone.
 "Regional" is a forecast and not a result: rows do not move yet, so a temporary patch permuted the ids until each row's default home was the site
 that uses it most. The links then carry 20 MB per step, which takes 130 ms. With hashed homes they carry 43 MB, which takes 285 ms.
 
