@@ -26,6 +26,7 @@ def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step(
     for records in [earlier, *result.records], [*result.records, earlier]:
         summary = summarize_records(records)
         assert count_batches(summary)[1] == counts
+        assert count_skipped_batches(summary) == counts.skipped_count
         assert summary.data.partitions[1].restart_count == skipped["step_count"]
 
 

@@ -1,6 +1,7 @@
 """Training waits for readers wherever the coordinator fails, and for nothing else."""
 
 import dataclasses
+import itertools
 from collections import defaultdict
 
 import pytest
@@ -206,9 +207,9 @@ def test_wait_that_spans_several_steps_is_logged_at_each_step_that_it_delays():
     for simulation in iterate_timings(1004399):
         result = simulation.run()
         assert not result.violations
-        waits = [item for item in result.get_records("readers_changed") if item["is_waiting"]]
-        steps = {item["step"] for item in waits}
-        if any(steps.issuperset(range(step, step + 4)) for step in steps):
+        runs = itertools.groupby(result.get_records("readers_changed"), lambda x: x["is_waiting"])
+        waits = [{item["step"] for item in run} for is_waiting, run in runs if is_waiting]
+        if any(steps.issuperset(range(step, step + 4)) for steps in waits for step in steps):
             break
 
 

@@ -16,6 +16,7 @@ from tests.support.jobs import run_ltps, wait_until
 from tests.support.scripts import write_job
 from tests.training.scripted_client import ScriptedClient
 from tests.training.scripts.data_cases import Case
+from tests.training.test_epoch_decisions import train_script
 from tests.training.test_loader_positions import open_trainer
 from tests.training.test_replay_digest import UNSEEDED
 
@@ -200,3 +201,21 @@ def test_workers_read_their_streams_again_at_the_same_time_and_the_status_says_s
     (jobs.directory / "continue").touch()
     job.wait_for_exit()
     assert job.load_model()["counts"].tolist() == [1] * 12
+
+
+RANDOM_PROCESSES = """
+def collate_samples(ids):
+    with open(__file__ + ".loads", "a") as file:
+        print(*ids, file=file)
+    return ids, torch.rand(1)
+
+loader = StatefulDataLoader(range(14), collate_fn=collate_samples, num_workers=1)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for batch in trainer.iterate_batches(loader):
+        train_batch(batch)
+"""
+
+
+def test_rollback_of_a_stateful_loader_does_not_reload_the_epoch(tmp_path):
+    train_script(tmp_path, RANDOM_PROCESSES, {10: "checkpoint", 12: "rollback"})
+    assert (tmp_path / "train.py.loads").read_text().split().count("5") == 1

@@ -229,7 +229,9 @@ SCRIPTS = {
 @pytest.mark.parametrize("script", SCRIPTS.values(), ids=list(SCRIPTS))
 def test_restore_trains_the_same_steps_without_a_warning(tmp_path, script):
     expected = train_script(tmp_path, script, {})
-    for faults in {5: "preemption"}, {7: "step_count"}, {5: "checkpoint", 7: "rollback"}:
+    assert len(expected) >= 9
+    stops = [{step: kind} for step in (5, 7) for kind in ("preemption", "step_count")]
+    for faults in *stops, {5: "checkpoint", 7: "rollback"}:
         assert train_script(tmp_path, script, faults) == expected, faults
 
 
