@@ -34,6 +34,7 @@ The variants of a table alternated. Its host was shared, and the later tables ha
 |---|---|---|---|
 | db24485 | 398, 422, 387 | 141, 136, 139 | 624, 605, 576 |
 | The bucket exchange at b17a9aa | 359, 404, 407 | 128, 135, 131 | |
+| The same with `--shuffle-sites`, in a later series of 60 steps; its links need about 290 ms | 383, 372, 384 | | |
 
 **With hashed homes, it is no faster than the old exchange.** In another series, its `"compact"` took 139, 145 and 131, and the defaults of 55b1c05 took 113, 110 and 102
 with a worse held-out loss: 1.71-1.72 against 1.64-1.65.
