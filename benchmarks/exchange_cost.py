@@ -25,11 +25,11 @@ from benchmarks.peers.ranker import ShardedRanker
 from ltps.config.loading import load_config
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.context import DataContext
-from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.relay import RelayNode
-from ltps.exchange.server_exchange import ServerExchange
+from ltps.exchange.server import ServerExchange
 from ltps.exchange.wire.messages import RelayAssignment
-from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.worker.worker import WorkerExchange
 from ltps.launcher.runtime import configure_allocator
 from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE

@@ -22,9 +22,9 @@ from benchmarks.transport.traffic import ProcessResult
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.context import DataContext
-from ltps.exchange.push.worker_gradient import Gradient
-from ltps.exchange.server_exchange import ServerExchange
-from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.exchange.server import ServerExchange
+from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.worker.worker import WorkerExchange
 from ltps.launcher.runtime import configure_allocator
 from ltps.link.interfaces import (
     ChunkBatch,

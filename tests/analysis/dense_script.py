@@ -9,7 +9,7 @@ import time
 import numpy as np
 
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.layout import DENSE_WIDTH
 from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from ltps.worker.client import get_current_client

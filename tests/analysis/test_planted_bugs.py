@@ -7,16 +7,16 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pytest
-
-from ltps.coordinator import replicas
-from ltps.coordinator.catalog import Catalog
-from ltps.coordinator.recovery import RecoveryAttempt
 from ltps.exchange.push import close_rule, inbox
 from ltps.exchange.push import gradient_receiver as receiver
 from ltps.exchange.push import gradient_sender as sender
 from ltps.exchange.wire.chunk_collector import ChunkCollector
 from ltps.exchange.wire.chunks import ORIGIN_STEP
-from ltps.exchange.worker_exchange import WorkerExchange
+
+from ltps.coordinator import replicas
+from ltps.coordinator.catalog import Catalog
+from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.exchange.worker.worker import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario

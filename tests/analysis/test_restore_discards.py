@@ -9,7 +9,7 @@ from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.report import build_report
 from ltps.analysis.summary import JobSummary
 from ltps.coordinator.checkpoints import CheckpointScheduler
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.checkpoint_oracle import CheckpointOracle

@@ -2,11 +2,11 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+from ltps.exchange.wire.chunks import NO_SCALES, add_values, read_keys
 
 from ltps.config.schema import ClusterSection, JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.context import DataContext
-from ltps.exchange.wire.chunks import NO_SCALES, add_values, read_keys
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec

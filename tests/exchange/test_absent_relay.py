@@ -3,8 +3,8 @@
 from types import SimpleNamespace
 
 import pytest
-
 from ltps.exchange.service import Service
+
 from ltps.exchange.wire.messages import EndMarker, Subscribe
 from ltps.link.interfaces import Peer
 from tests.exchange.support import create_context

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ltps.exchange.push.gradient_norms import ClippingHistory
+from ltps.exchange.owner.clipping import ClippingHistory
 
 # The outlier of every tenth step has the opposite sign, and is clipped to 1.2 times the others.
 SCRIPT = """

@@ -3,9 +3,9 @@
 import dataclasses
 
 import pytest
-
 from ltps.exchange.aggregator import MAX_PRIVATE_DELAY_S
-from ltps.exchange.push.step_timer import DEADLINE_FRACTION
+
+from ltps.exchange.hop.step_timer import DEADLINE_FRACTION
 from tests.exchange.test_late_workers import SETTINGS, TOPOLOGIES, WORKLOAD, delay_method, run_job
 
 RELAY_SETTINGS = TOPOLOGIES["relays"] | {"job.step_count": 14}

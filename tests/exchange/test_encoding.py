@@ -2,15 +2,15 @@
 
 import numpy as np
 import pytest
-
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.pull.row_keys import decode_keys, encode_keys
-from ltps.exchange.pull.row_precision import RowPrecision
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
 from ltps.exchange.wire.chunks import concatenate_chunks
+
+from ltps.exchange.compact.row_precision import RowPrecision
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.codec import FP32, INT16, select_integer_encoding
 from ltps.tensors.shard_state import ShardState
 from tests.exchange.support import create_context, decode_chunks

@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
-
 from ltps.exchange.push import gradient_encoder
 from ltps.exchange.push.gradient_encoder import GradientEncoder
 from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunks import concatenate_chunks
+
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.model import GroupSpec
 from tests.exchange.support import create_context, decode_chunks
 

@@ -5,12 +5,12 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 import safetensors.numpy
-
 from ltps.exchange.push import gradient_encoder
 from ltps.exchange.push.gradient_sender import GradientSender
-from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.wire.chunks import MessageKey, Stage, create_empty_chunk
+
 from ltps.exchange.wire.messages import EndMarker
+from ltps.exchange.worker.gradient import Gradient
 from ltps.logs.exchange_events import GradientAccount
 from ltps.simulation import Simulation
 from ltps.simulation.handover_generator import generate_handover_scenario

@@ -3,10 +3,10 @@
 from collections import Counter
 
 import pytest
-
 from ltps.exchange.push.inbox import Inbox
 from ltps.exchange.wire.chunks import KIND, MESSAGE_ID, ORIGIN_STEP, ChunkKind, Stage, read_field
 from ltps.exchange.wire.outbox import Outbox
+
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, create_config, run_scenario
 

@@ -4,13 +4,13 @@ import itertools
 
 import msgspec
 import pytest
-
-from ltps.config.schema import SyncSection
 from ltps.exchange.push.close_rule import CloseRule
 from ltps.exchange.push.inbox import Inbox, IncomingMessage, Sender
 from ltps.exchange.push.later_stages import LaterStages
 from ltps.exchange.push.loss_limit import enforce_loss_limit, measure_site
 from ltps.exchange.wire.chunks import Stage
+
+from ltps.config.schema import SyncSection
 from ltps.exchange.wire.messages import EndMarker, Receipt
 from ltps.link.interfaces import Peer
 from ltps.logs.exchange_events import StepClosed

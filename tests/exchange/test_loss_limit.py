@@ -1,9 +1,9 @@
 import pytest
-
-from ltps.config.schema import SyncSection
 from ltps.exchange.push.inbox import IncomingMessage, Sender
 from ltps.exchange.push.loss_limit import enforce_loss_limit, measure_site
 from ltps.exchange.wire.chunks import Stage
+
+from ltps.config.schema import SyncSection
 from ltps.exchange.wire.messages import EndMarker
 from ltps.link.interfaces import Peer
 from tests.exchange.support import create_context

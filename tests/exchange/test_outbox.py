@@ -1,8 +1,8 @@
 from unittest.mock import Mock
 
 import numpy as np
-
 from ltps.exchange.wire.outbox import MAX_COPIED_SIZE, Outbox
+
 from ltps.link.interfaces import ChunkBatch, Priority
 
 

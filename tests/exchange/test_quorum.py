@@ -8,10 +8,10 @@ import typing
 
 import numpy as np
 import pytest
+from ltps.exchange.shard_update import complete_rows
 
 from ltps.exchange import shard
-from ltps.exchange.push.lateness import BUDGET_FRACTION, can_omit_workers
-from ltps.exchange.shard_update import complete_rows
+from ltps.exchange.hop.lateness import BUDGET_FRACTION, can_omit_workers
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript

@@ -4,7 +4,6 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
-
 from ltps.exchange.client_table import ClientTable
 from ltps.exchange.pull.dense_copy import DenseCopy
 from ltps.exchange.push.closed_step import group_messages
@@ -13,6 +12,7 @@ from ltps.exchange.push.inbox import SealedMessage, Sender
 from ltps.exchange.service import Service
 from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.wire.chunks import ChunkKind, Stage
+
 from ltps.exchange.wire.messages import Bundle, EndMarker, Receipt, Subscribe
 from ltps.link.interfaces import ChunkBatch, Peer
 from ltps.logs.exchange_events import GradientAccount

@@ -5,14 +5,14 @@ import textwrap
 import numpy as np
 import pytest
 import torch
-
 from ltps.exchange.push.gradient_encoder import GradientEncoder
-from ltps.exchange.push.gradient_norms import ClippingHistory
 from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.push.worker_gradient import Gradient
 from ltps.exchange.shard_update import Update, apply_update
 from ltps.exchange.wire.chunks import Stage
+
+from ltps.exchange.owner.clipping import ClippingHistory
 from ltps.exchange.wire.messages import EndMarker
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.model import GroupSpec
 from ltps.tensors.shard_state import ShardState
 from tests.exchange.support import create_context

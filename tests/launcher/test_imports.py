@@ -13,7 +13,6 @@ LAYERS = [
         for name in (
             "control",
             "checkpoint",
-            "buckets",
             "exchange",
             "link",
             "tensors",

@@ -206,7 +206,6 @@ def test_a_job_follows_a_black_hole_and_a_late_host_with_a_smaller_mtu(jobs, net
 
 
 def test_payloads_follow_a_black_hole_that_appears_during_the_job(jobs, network, monkeypatch):
-    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
     settings = {"job.step_count": ENDLESS_STEP_COUNT, "cluster.sites": ["a", "b"]}
     job_file = jobs.write_job(SCRIPT, settings | EXACT_SETTINGS)
     jobs.coordinator = f"{network.get_address(0)}:7000"

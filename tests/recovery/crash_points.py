@@ -54,8 +54,8 @@ HANDOVER_POINTS = {
     "copy_sent": ("before", f"{_HANDOVER}:OutgoingHandover.handle_acknowledgment"),
     "copy_received": ("after", f"{_HANDOVER}:IncomingHandover.handle_data"),
     "shard_frozen": ("after", f"{_HANDOVER}:OutgoingHandover._send_last_round"),
-    "shard_staged": ("after", "ltps.exchange.server_exchange:ServerExchange.stage_shard"),
-    "commit_received": ("before", "ltps.exchange.server_exchange:ServerExchange._move_shards"),
+    "shard_staged": ("after", "ltps.exchange.server:ServerExchange.stage_shard"),
+    "commit_received": ("before", "ltps.exchange.server:ServerExchange._move_shards"),
 }
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from ltps.checkpoint.format import compute_checksum
 from ltps.checkpoint.parts import encode_shard_part
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.initializers import create_initial_state
 from ltps.tensors.layout import DENSE_WIDTH, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec

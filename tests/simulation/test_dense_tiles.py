@@ -11,7 +11,6 @@ from ltps.tensors import dense_tiles
 @pytest.mark.parametrize("has_relay", [False, True])
 @pytest.mark.parametrize("faults", [[], [Fault("kill", "server:1", delay_s=0.5)]])
 def test_workers_read_only_current_tiles(has_relay, faults, monkeypatch):
-    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
     monkeypatch.setattr(dense_tiles, "TILE_ROW_COUNT", 7)
     settings = {"transport.host_relay": has_relay, "cluster.worker_count": 6, "job.step_count": 20}
     workload = WorkloadOptions(weight_gradient_fraction=0.3)

@@ -3,10 +3,10 @@
 import math
 
 import pytest
-
-from ltps.coordinator.generation import RunningGeneration
 from ltps.exchange.push import gradient_receiver, lateness
 from ltps.exchange.push.close_rule import CloseRule
+
+from ltps.coordinator.generation import RunningGeneration
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,

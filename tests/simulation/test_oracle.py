@@ -6,16 +6,16 @@ from pathlib import Path
 
 import msgspec
 import pytest
-
-from ltps.coordinator.catalog import Catalog
 from ltps.exchange.pull.shard_rows import ShardRows
 from ltps.exchange.pull.step_rows import Lookup
 from ltps.exchange.push import discards
 from ltps.exchange.push import gradient_sender as sender
 from ltps.exchange.push.close_rule import CloseRule
-from ltps.exchange.push.lateness import LatenessBudget
 from ltps.exchange.shard import Shard
-from ltps.exchange.worker_exchange import WorkerExchange
+
+from ltps.coordinator.catalog import Catalog
+from ltps.exchange.hop.lateness import LatenessBudget
+from ltps.exchange.worker.worker import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario

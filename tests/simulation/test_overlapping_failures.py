@@ -5,6 +5,7 @@ import functools
 
 import msgspec
 import pytest
+from ltps.exchange.client_table import ClientTable
 
 from ltps.analysis.verification.verifier import verify_records
 from ltps.control.messages import AssignmentChanged, EndJob, UnreadCountChanged
@@ -13,7 +14,6 @@ from ltps.control.reader_messages import PartitionsAssigned
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from ltps.coordinator.readers import ReaderTracker
-from ltps.exchange.client_table import ClientTable
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Simulation, WorkloadOptions
 from ltps.simulation.restart_generator import generate_restart_scenario

@@ -47,7 +47,6 @@ def forward_payload(seed):
 
 
 def test_payload_crosses_the_host_channel_and_a_lossy_network_repeatably(monkeypatch):
-    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
     for name in ("ServerNode", "WorkerNode", "ProbingRelayNode"):
         monkeypatch.setattr(cluster, name, ForwardingNode)
     relay, server, arrival_time = forward_payload(1)

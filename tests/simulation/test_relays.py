@@ -3,7 +3,7 @@ import math
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from ltps.exchange.push.step_timer import StepTimer
+from ltps.exchange.hop.step_timer import StepTimer
 from ltps.simulation import Fault, Scenario, Simulation, WorkloadOptions, create_config
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario

@@ -59,9 +59,11 @@ def test_each_home_divides_all_slots_and_has_the_default_rows_of_its_shards():
             np.testing.assert_equal(layout.slot_shards[homes, compute_slots(1, ids)], shards)
             assert np.ptp(np.bincount(shards, minlength=shard_count)) <= 1
             for shard in range(shard_count):
-                slots = np.flatnonzero(layout.slot_shards[shard % home_count] == shard)
+                slots = np.flatnonzero(
+                    layout.slot_shards[shard * home_count // shard_count] == shard
+                )
                 assert slots.tolist() == list(layout.get_home_slots(shard))
-            assert (layout.slot_shards.T % home_count == np.arange(home_count)).all()
+            assert (layout.slot_shards.T * home_count // shard_count == np.arange(home_count)).all()
 
 
 @pytest.mark.parametrize(("shard_count", "home_count"), [(2, 2), (7, 3)])

@@ -9,9 +9,8 @@ TESTS_DIRECTORY = Path(__file__).parents[1]
 WHOLE_FILES = {
     "analysis": "absent_server_logs bias commands ended_partitions false_warnings final_absence "
     "late_logs missing_logs pauses placement_changes same_data verification",
-    "buckets": "rows",
-    "exchange": "absent_relay chunks clipping encoding error_feedback first_step later_stages "
-    "loss_limit outbox rerouting step_description",
+    "exchange": "plan_rows absent_relay chunks clipping encoding error_feedback "
+    "first_step later_stages loss_limit outbox rerouting step_description",
     "faults": "fault_injector",
     "launcher": "config event_log imports log_sync releases supervisor",
     "link": "endpoint parity parsers shared_memory",
@@ -26,8 +25,7 @@ WHOLE_FILES = {
 }
 """By directory, the NAME of each test_NAME.py. Tests that use the `jobs` fixture are omitted."""
 SAMPLED_FILES = {
-    "buckets": "seeds",
-    "exchange": "late_workers private_stage",
+    "exchange": "bucket_seeds late_workers private_stage",
     "flow": "delivery flow_socket host_flows rates",
     "recovery": "run_tracker simulated_handovers",
     "simulation": "average_metrics relays seeds sequential_steps",

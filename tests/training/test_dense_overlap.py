@@ -35,7 +35,6 @@ INPUTS = torch.randn(STEP_COUNT * 6, 24, generator=torch.Generator().manual_seed
 
 @pytest.fixture
 def bucket_exchange(monkeypatch):
-    monkeypatch.setenv("LTPS_EXCHANGE", "buckets")
     monkeypatch.setattr(dense_tiles, "TILE_ROW_COUNT", 14)
     monkeypatch.setattr(tiles, "MIN_TILE_ROW_COUNT", 1)
     monkeypatch.setattr(pending, "MIN_MEAN_VALUE_COUNT", 1)

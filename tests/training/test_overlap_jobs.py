@@ -78,7 +78,7 @@ def test_tiles_and_pending_layers_survive_loss_and_a_rollback(jobs):
         job_file, overrides={"job.arguments": ["separate"]}, output_name="plain"
     )
     (gate_path := jobs.directory / "gate").touch()
-    environment = {"LTPS_EXCHANGE": "buckets", "GATE_PATH": str(gate_path)}
+    environment = {"GATE_PATH": str(gate_path)}
     split = jobs.start_job(job_file, faults=[{"drop": 0.05}], environment=environment)
     split.wait_for_step(5)
     split.signal_node("server:1")

@@ -3,7 +3,7 @@
 import math
 
 from ltps.analysis.series import Quantiles
-from ltps.exchange.push.step_timer import DEADLINE_FRACTION
+from ltps.exchange.hop.step_timer import DEADLINE_FRACTION
 
 
 def compute_deadline_ms(step_ms: float) -> int:

@@ -88,7 +88,7 @@ def list_default_placements(layout: Layout, sites: Sequence[str]) -> list[PartPl
     """Describe the parts of shards that hold their default rows."""
     ranges = map(layout.get_default_slots, range(layout.shard_count))
     return [
-        PartPlacement(sites[shard % layout.home_count], slots.start, slots.stop)
+        PartPlacement(sites[layout.get_home(shard)], slots.start, slots.stop)
         for shard, slots in enumerate(ranges)
     ]
 

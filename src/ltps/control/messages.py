@@ -15,8 +15,7 @@ from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.control.run_identity import HostDescription, RunIdentity
-from ltps.exchange.assignment import Outcome, WorkerState
-from ltps.exchange.wire.messages import Delivery
+from ltps.exchange.assignment import Delivery, Outcome, WorkerState
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
 

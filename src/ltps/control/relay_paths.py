@@ -4,7 +4,6 @@ A relay has its own socket but no session, so the coordinator sees none of its p
 leave instead, and their successors get a relay with another port.
 """
 
-from ltps.buckets.relay import BucketRelay
 from ltps.config.schema import ClusterSection
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
@@ -24,10 +23,10 @@ class ProbingRelayNode:
     """It probes its next hops only while no version arrives, as any failed path causes."""
 
     def __init__(self, node_context: NodeContext, address: Address) -> None:
-        self._relay = (BucketRelay if node_context.flows else RelayNode)(node_context, address)
+        self._relay = RelayNode(node_context, address)
         self.add_worker, self.remove_worker = self._relay.add_worker, self._relay.remove_worker
         self.handle_chunks = self._relay.handle_chunks
-        if isinstance(self._relay, BucketRelay):
+        if isinstance(self._relay, RelayNode):
             self.handle_payload = self._relay.handle_payload
         self._network = node_context.network
         self._clock = ActiveClock(node_context.config.cluster)

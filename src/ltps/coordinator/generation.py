@@ -11,7 +11,7 @@ from ltps.coordinator.lost_relays import LostRelayDetector
 from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
 from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
-from ltps.exchange.push.loss_limit import compute_absence_limit
+from ltps.exchange.hop.lateness import compute_absence_limit
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 

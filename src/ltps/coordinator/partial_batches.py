@@ -5,7 +5,7 @@ until every server has reported on each eviction, and a relay with such a batch 
 """
 
 from ltps.control.messages import DeliveriesReported
-from ltps.exchange.wire.messages import Delivery
+from ltps.exchange.assignment import Delivery
 from ltps.link.interfaces import PeerId
 
 PARTIAL_BATCH_REASON = "was lost after only a part of its batch had been accepted"

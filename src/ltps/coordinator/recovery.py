@@ -37,8 +37,8 @@ from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.logs.control_events import GenerationStarted
 from ltps.logs.table_events import ModelNotice
+from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, describe_model_difference
-from ltps.tensors.slots import divide_slots
 
 # How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
 _SERVER_RESTART_TIMEOUT_COUNT = 0.8
@@ -216,10 +216,12 @@ class RecoveryAttempt:
             sources.sort(key=lambda replica: replica.peer.peer_id not in usable_ids)
             return PartLocation(manifest.checkpoint_id, part, manifest.parts[part], sources)
 
+        layout = Layout.from_config(self._model, self._cluster.config)
+
         def list_sources(shard: int) -> list[int]:
             if manifest is None:
                 return [shard]
-            slots = divide_slots(shard, shard_count)
+            slots = layout.get_default_slots(shard)
             return get_source_shards(manifest.shard_count, manifest.placements, slots)
 
         for member in self._restoring:

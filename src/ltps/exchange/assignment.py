@@ -67,6 +67,28 @@ def compute_routes(shard_servers: list[Peer], spare_servers: list[Peer]) -> dict
     return routes
 
 
+class Delivery(msgspec.Struct, frozen=True, array_like=True):
+    """What some hops have accepted of an evicted worker's gradients."""
+
+    worker_name: str
+    accepted_stop_step: float
+    """Follows the last step of which any has accepted a chunk; infinite if that is unknown."""
+    first_incomplete_step: float
+    """The first step of which any lacks a part."""
+
+    @property
+    def has_partial_batch(self) -> bool:
+        return self.first_incomplete_step < self.accepted_stop_step
+
+    def merge_hops(self, other: "Delivery | None") -> "Delivery":
+        other = other or self
+        return Delivery(
+            self.worker_name,
+            max(self.accepted_stop_step, other.accepted_stop_step),
+            min(self.first_incomplete_step, other.first_incomplete_step),
+        )
+
+
 class WorkerState(msgspec.Struct, frozen=True):
     """A worker's part of a checkpoint, captured before it computes `step`."""
 

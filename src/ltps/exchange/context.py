@@ -1,124 +1,134 @@
-"""What all exchange components of one process share during one generation."""
+"""What all parts of the exchange in one process share during one generation."""
 
 import itertools
-from collections.abc import Iterator
+import math
+from collections import deque
 
 import msgspec
+import numpy as np
 
-from ltps.exchange.assignment import Assignment, compute_routes
-from ltps.exchange.push.carry_log import CarryLog
-from ltps.exchange.wire.chunked_messages import MessageAssembler
-from ltps.exchange.wire.chunks import MessageKey, split_runs
-from ltps.exchange.wire.messages import (
-    AnyMessage,
-    Bundle,
-    Delivery,
-    RelayAssignment,
-    RowReply,
-    RowRequest,
-    RowUses,
+from ltps.exchange.assignment import Assignment
+from ltps.exchange.compact.rounding import EncodedRows
+from ltps.exchange.plans.plan import Rows
+from ltps.exchange.topology import Topology
+from ltps.exchange.wire import payloads
+from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
+from ltps.flow.interfaces import PRIORITY_COUNT, Payload
+from ltps.link.burst import PACKET_OVERHEAD
+from ltps.link.frames import TRAILER_SIZE
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
+from ltps.tensors.layout import Ids, Layout
+
+Content = tuple[Rows, Ids] | EncodedRows | None
+"""The values of a payload: their source and positions, or their encoding."""
+
+URGENT_PRIORITY = 0
+FINAL_REPLY_PRIORITY = 2
+PREFETCH_PRIORITY, PRIVATE_PRIORITY, EARLY_REPLY_PRIORITY = range(
+    PRIORITY_COUNT - 3, PRIORITY_COUNT
 )
-from ltps.exchange.wire.outbox import Outbox
-from ltps.exchange.wire.stripes import Stripes
-from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Priority
-from ltps.logs.exchange_events import PlacementAwaited
-from ltps.tensors.layout import Layout
 
-_DECODER = msgspec.msgpack.Decoder(RowRequest | RowUses | RowReply)
+# A tag has a serial number, or the step and the bucket of a first gradient message.
+_BUCKET_BITS, _SERIAL_BITS = 20, 44
+_FIRST_MESSAGE_FLAG, _LEVEL_SHIFT, _GENERATION_SHIFT = 1 << _SERIAL_BITS, 45, 46
+_GENERATION_MASK = (1 << 17) - 1
 
 
-class DataContext:
+def get_gradient_priority(bucket: int, is_urgent: bool) -> int:
+    """Tiles leave in the order of the forward pass, each one's values before the next gradient."""
+    if bucket == SHARED or (bucket == PRIVATE and is_urgent):
+        return 1
+    return PRIVATE_PRIORITY if bucket == PRIVATE else get_tile_priority(bucket) - 1
+
+
+def get_tile_priority(bucket: int) -> int:
+    return min(FINAL_REPLY_PRIORITY + 2 + 2 * (bucket - FIRST_TILE), PREFETCH_PRIORITY - 16)
+
+
+class Context:
     def __init__(
-        self,
-        node_context: NodeContext,
-        identity: Peer,
-        assignment: Assignment,
-        layout: Layout,
+        self, node_context: NodeContext, identity: Peer, assignment: Assignment, layout: Layout
     ) -> None:
-        self.config = config = node_context.config
+        if node_context.flows is None:
+            raise RuntimeError(f"{identity.name} has no transport for the bucket exchange")
+        self.config = node_context.config
         self.network = node_context.network
+        self.flows = node_context.flows
         self.events = node_context.events
-        self.identity = identity
         self.relay = node_context.relay
+        self.identity = identity
+        self.assignment = assignment
         self.layout = layout
-        self.stripes = Stripes(layout)
+        self.topology = Topology(self.config, layout, assignment.shard_servers)
         self.generation = assignment.generation
         self.first_step = assignment.first_step
-        self.chunk_size = assignment.chunk_size
-        self.carry_log = CarryLog()
-        self.is_exact = config.transport.encoding == "fp32"
-        self.row_threshold = config.sync.current_row_threshold if config.sync.staleness_bound else 0
-        self.request_ids = itertools.count()
-        self.fence_steps: dict[int, int] = {}
-        """By worker index: follows the last step that a removed worker may have delivered here."""
-        self.deliveries: dict[PeerId, Delivery] = {}
-        """Of the evicted workers, until the owner of this context has reported them."""
-        self.exited_workers: dict[PeerId, str] = {}
-        """The names of the members that can deliver nothing more, and so count as absent."""
-        self.stale_relay_ids: set[PeerId] = set()
-        """Relays that still name an evicted worker. A new version would let it train on."""
-        self.outbox = Outbox(
-            self.network, self.generation, self.chunk_size, config.transport.error_correction
-        )
-        self.outbox.epoch = assignment.epoch
-        self.assignment = assignment
-        self._assembler = MessageAssembler(self.chunk_size)
-        self._held_bundles: list[tuple[PeerId, Bundle]] = []
-        self.set_assignment(assignment)
+        self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
+        self.is_compact = self.config.transport.encoding == "compact"
+        self.step_s = math.inf
+        """The duration of a recent step."""
+        self.local_items: deque[tuple[int, Payload] | Message] = deque()
+        """What a server's aggregator and its owner have sent to each other."""
+        self._serial_numbers = itertools.count()
+        self._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
 
-    def set_assignment(self, assignment: Assignment) -> None:
-        previous, self.assignment = self.assignment, assignment
-        for epoch in sorted({bundle.epoch for _, bundle in self._held_bundles}):
-            if epoch <= assignment.epoch:
-                self.events.emit(PlacementAwaited(self.generation, epoch))
-        # Receivers need not hold bundles for a server that has only joined.
-        if (assignment.shard_servers, assignment.routes) != (
-            previous.shard_servers,
-            previous.routes,
-        ):
-            self.outbox.epoch = assignment.epoch
-        if self.relay:
-            message = RelayAssignment(assignment, self.layout.model)
-            self.network.send_message(self.relay.peer_id, message, Priority.PARAMETERS)
-        self.server_ids = {server.peer_id for server in assignment.servers}
-        self.routes = assignment.routes or {}
-        if assignment.routes is None and self.config.sync.aggregation:
-            self.routes = compute_routes(assignment.shard_servers, assignment.spare_servers)
+    def add_peer(self, peer: Peer) -> None:
+        if peer.peer_id != self.identity.peer_id:
+            self.network.add_peer(peer)
+            self.flows.add_peer(peer)
 
-    def record_delivery(self, worker_id: PeerId, delivery: Delivery) -> None:
-        self.deliveries[worker_id] = delivery.merge_hops(self.deliveries.get(worker_id))
+    def remove_peer(self, peer_id: PeerId) -> None:
+        self.network.remove_peer(peer_id)
+        self.flows.remove_peer(peer_id)
 
-    def get_route(self, site: str, shard: int) -> Peer:
-        """Return the server that the workers of `site` use for `shard`."""
-        return self.routes.get(site, self.assignment.shard_servers)[shard]
+    def send_message(self, peer_id: PeerId, message: Message) -> None:
+        if peer_id == self.identity.peer_id:
+            self.local_items.append(message)
+        else:
+            self.network.send_message(peer_id, message)
 
-    def get_next_hop(self, shard: int) -> Peer:
-        if self.identity.role == "server":
-            return self.assignment.shard_servers[shard]
-        return self.relay or self.get_route(self.identity.site, shard)
+    def count_chunks(self, payload: Payload) -> int:
+        """The logs count in this unit, on which both ends of a connection agree."""
+        return -(-len(payload) // self.assignment.chunk_size)
 
-    def split_runs(self, chunks: ChunkBatch) -> Iterator[tuple[MessageKey, ChunkBatch]]:
-        return split_runs(chunks, self.stripes, self.generation)
+    def read_level(self, tag: int) -> Level | None:
+        """Return None for a payload of another generation."""
+        is_current = tag >> _GENERATION_SHIFT == self.generation & _GENERATION_MASK
+        return Level(tag >> _LEVEL_SHIFT & 1) if is_current else None
 
-    def assemble_message(
-        self, source: PeerId, key: MessageKey, chunks: ChunkBatch
-    ) -> RowRequest | RowUses | RowReply | None:
-        """Return the message that `chunks` of the kind MESSAGE complete, if any."""
-        data = self._assembler.add_chunks(source, key.message_id, chunks)
-        return None if data is None else _DECODER.decode(data.data)
+    def get_gradient_tag(self, level: Level, step: int, bucket: int) -> int:
+        """Return the tag of a sender's first message for a bucket."""
+        serial_number = (step << _BUCKET_BITS | bucket) & _FIRST_MESSAGE_FLAG - 1
+        return self._tag_prefix | level << _LEVEL_SHIFT | _FIRST_MESSAGE_FLAG | serial_number
 
-    def open_bundle(self, source: PeerId, bundle: Message) -> list[AnyMessage]:
-        """Return the messages in `bundle`, or hold it for `take_held_bundles` if it is early."""
-        if not isinstance(bundle, Bundle) or bundle.generation != self.generation:
-            return []
-        if bundle.epoch > self.assignment.epoch and self.relay is None:
-            self._held_bundles.append((source, bundle))
-            return []
-        return bundle.messages
+    def build_payload(self, peer_id: PeerId, header: Header, content: Content = None) -> Payload:
+        if isinstance(content, EncodedRows):
+            header, size = (
+                msgspec.structs.replace(header, encodings=content.encodings),
+                len(content.data),
+            )
+        else:
+            size = 4 * content[0].plan.count_values(content[1]) if content else 0
+        data = payloads.encode_header(header)
+        size += payloads.get_values_offset(len(data))
+        if peer_id == self.identity.peer_id:
+            payload = np.empty(size, np.uint8)
+        else:
+            payload = self.flows.allocate_payload(peer_id, size)
+        values = payloads.write_header(payload, data)
+        if isinstance(content, EncodedRows):
+            values.view(np.uint8)[:] = content.data
+        elif content:
+            content[0].gather_rows(content[1], values)
+        return payload
 
-    def take_held_bundles(self) -> list[tuple[PeerId, Bundle]]:
-        bundles, self._held_bundles = self._held_bundles, []
-        return bundles
-
-    def log_carried_blocks(self) -> None:
-        self.carry_log.emit_counts(self.events, self.generation)
+    def send_payload(
+        self, peer_id: PeerId, level: Level, header: Header, payload: Payload, priority: int
+    ) -> None:
+        if isinstance(header, GradientHeader) and not header.provenance.number:
+            tag = self.get_gradient_tag(level, header.step, header.bucket)
+        else:
+            tag = self._tag_prefix | level << _LEVEL_SHIFT | next(self._serial_numbers)
+        if peer_id == self.identity.peer_id:
+            self.local_items.append((tag, payload))
+        else:
+            self.flows.send_payload(peer_id, tag, payload, priority)

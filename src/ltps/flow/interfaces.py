@@ -3,7 +3,6 @@
 All methods are called on the node's thread, except `allocate_payload`. None blocks or calls back.
 """
 
-import os
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Protocol
 
@@ -17,15 +16,6 @@ Payload = NDArray[np.uint8]
 """Contiguous and aligned to 16 bytes. It stays valid while it or a view is referenced."""
 
 PRIORITY_COUNT = 64
-
-
-def is_bucket_exchange_selected() -> bool:
-    """Return whether this process uses `ltps.buckets`. All processes of a job must agree.
-
-    It gives shorter steps. It is off because it does not yet cover every failure and option that
-    `ltps.exchange` does; set the variable to develop it. See journal/bucket-exchange.md.
-    """
-    return os.environ.get("LTPS_EXCHANGE") == "buckets"
 
 
 @dataclass(frozen=True, slots=True)

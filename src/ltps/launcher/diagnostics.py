@@ -20,7 +20,7 @@ from ltps.analysis.series import DurationHistogram, Quantiles
 from ltps.analysis.summary_file import load_summary
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.schema import JobConfig
-from ltps.exchange.push.step_timer import MIN_AUTOMATIC_TIMEOUT_S
+from ltps.exchange.hop.step_timer import MIN_AUTOMATIC_TIMEOUT_S
 from ltps.launcher.addresses import find_source_host, resolve_name
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber

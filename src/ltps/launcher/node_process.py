@@ -10,13 +10,13 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import cast
 
+import ltps.flow.flow_socket  # noqa: F401  Loads its kernels once, before the fork.
 from ltps.exchange.assignment import Outcome
 from ltps.flow.host_flows import HostFlows
 from ltps.flow.interfaces import (
     ChunkCounts,
     Payload,
     PayloadHandler,
-    is_bucket_exchange_selected,
 )
 from ltps.flow.payload_arena import PayloadArena
 from ltps.flow.payload_channel import PayloadChannel
@@ -35,9 +35,6 @@ from ltps.logs.base import Event
 from ltps.logs.control_events import ProcessStarted
 from ltps.logs.event_log import EventWriter
 from ltps.logs.exchange_events import StepClosed, WorkerStep
-
-if is_bucket_exchange_selected():
-    import ltps.flow.flow_socket  # noqa: F401  Loads its kernels once, before the fork.
 
 FAULT_POLL_INTERVAL_S = 0.02
 
@@ -105,7 +102,7 @@ class NodeProcess:
             requested_index=spec.requested_index,
             previous_index=_read_previous_index(_get_index_path(launch, spec)),
         )
-        if is_bucket_exchange_selected() and spec.role != "coordinator":
+        if spec.role != "coordinator":
             self.context = dataclasses.replace(self.context, flows=self.loop.open_flows(spec.site))
         self.host_network: HostNetwork | None = None
         self._arena: PayloadArena | None = None

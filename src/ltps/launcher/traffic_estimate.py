@@ -11,8 +11,8 @@ import numpy as np
 from ltps.analysis.overlap import OverlapSummary
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.exchange.push.worker_gradient import Gradient
-from ltps.exchange.wire.stripes import Stripes
+from ltps.exchange.compact.stripes import Stripes
+from ltps.exchange.worker.gradient import Gradient
 from ltps.launcher.connection import NullSink
 from ltps.launcher.scripts import run_script, set_rank_variables
 from ltps.launcher.sources import SourceSnapshot

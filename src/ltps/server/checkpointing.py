@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 
-from ltps.buckets.server import ServerBuckets
 from ltps.checkpoint.file_system import Buffer
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
 from ltps.checkpoint.parts import (
@@ -17,7 +16,7 @@ from ltps.checkpoint.parts import (
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.server_exchange import ServerExchange
+from ltps.exchange.server import ServerExchange
 from ltps.link.interfaces import Message, Peer
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
@@ -101,7 +100,7 @@ class WorkerStateTable:
 class PartCreator:
     def __init__(
         self,
-        data_plane: ServerExchange | ServerBuckets,
+        data_plane: ServerExchange,
         stores: StoreService,
         worker_states: WorkerStateTable,
         send_to_leader: Callable[[Message], None],

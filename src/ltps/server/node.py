@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from ltps.buckets.server import ServerBuckets
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.exit_messages import WorkerExited
@@ -19,9 +18,8 @@ from ltps.control.script_messages import (
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
-from ltps.exchange.assignment import Assignment, ExitCode, Outcome
-from ltps.exchange.server_exchange import ServerExchange
-from ltps.exchange.wire.messages import Delivery
+from ltps.exchange.assignment import Assignment, Delivery, ExitCode, Outcome
+from ltps.exchange.server import ServerExchange
 from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
     ChunkBatch,
@@ -33,7 +31,6 @@ from ltps.link.interfaces import (
     Priority,
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
-from ltps.server.handover import HandoverService, ShardHost
 from ltps.server.restore import ShardRestore
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
@@ -43,7 +40,6 @@ _REPORT_TIMEOUT_COUNT = 0.1
 """A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
 
-DataPlane = ServerExchange | ServerBuckets
 _StatusSender = Callable[[list[messages.StoreReport]], None]
 
 
@@ -58,12 +54,11 @@ class ServerNode(SessionNode):
     ) -> None:
         """`extra_stores` are restore sources, and hold second replicas if no other server runs."""
         super().__init__(context, "server")
-        self.data_plane: DataPlane | None = None
+        self.data_plane: ServerExchange | None = None
         self._stores = StoreService(
             context, [store, *extra_stores], self._send_to_leader, collected, has_witnesses
         )
         self._transfers = ProgressSampler(self._clock)
-        self._handovers: HandoverService | None = None
         self._exclusion: messages.Exclusion | None = None
         self._work_time = 0.0
         """When the data plane was last seen with work."""
@@ -90,13 +85,12 @@ class ServerNode(SessionNode):
             self._early_messages.append((source, message))
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if isinstance(self.data_plane, ServerExchange):
-            self.data_plane.handle_chunks(source, chunks, now)
+        pass
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
     ) -> None:
-        if isinstance(self.data_plane, ServerBuckets):
+        if self.data_plane:
             self.data_plane.handle_payload(source, tag, payload, counts, now)
 
     def poll(self, now: float) -> float:
@@ -146,18 +140,15 @@ class ServerNode(SessionNode):
             start_time, send_status = self._pending_registration
             if self._clock.has_elapsed(start_time, _REPORT_TIMEOUT_COUNT):
                 send_status(stores.last_reports)  # The reply to the first update corrects them.
-        if self._handovers:
-            self._handovers.advance_copies()
 
     def _set_outcome(self, outcome: Outcome) -> None:
         super()._set_outcome(outcome)
         if self.data_plane:
             self.data_plane.close("shutdown")
-        self.data_plane = self._part_creator = self._handovers = None
+        self.data_plane = self._part_creator = None
 
     def _begin_registration(self) -> None:
         session_number = self._session_number
-        handover_targets = self._handovers.cancel_unfrozen_handovers() if self._handovers else []
 
         def send_status(reports: list[messages.StoreReport]) -> None:
             status = messages.ServerStatus(
@@ -166,7 +157,7 @@ class ServerNode(SessionNode):
                 workers=list(self._assignments.workers.values()),
                 initial_workers=self._assignments.initial_workers,
                 fenced=list(self._fenced),
-                handover_targets=handover_targets,
+                handover_targets=[],
                 exclusion=self._exclusion,
             )
             if session_number == self._session_number and self._pending_registration:
@@ -193,10 +184,6 @@ class ServerNode(SessionNode):
                 self._send_persistent(message)
             case messages.CopyPart():
                 self._stores.copy_part(message)
-            case placement_messages.StartHandover() if self._handovers:
-                self._handovers.start_handover(message.handover)
-            case placement_messages.CancelHandover() if self._handovers:
-                self._handovers.cancel_handover(message.handover)
             case placement_messages.ExcludeServer():
                 self._exclusion = message.exclusion
             case messages.EndJob(may_exit=True):
@@ -206,12 +193,7 @@ class ServerNode(SessionNode):
                 self.data_plane.publish_final_values()
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
-        if isinstance(
-            message, placement_messages.HandoverData | placement_messages.HandoverDataAcknowledged
-        ):
-            if self._handovers:
-                self._handovers.handle_message(message)
-        elif isinstance(message, WorkerExited):
+        if isinstance(message, WorkerExited):
             if self.data_plane and SequentialStepsRequired not in self._persistent_messages:
                 self.data_plane.record_worker_exit(message.peer_id)
         elif isinstance(message, FinalBuffersRequested):
@@ -260,7 +242,7 @@ class ServerNode(SessionNode):
             self._restore.cancel()
         if self.data_plane:
             self.data_plane.close("rollback")
-        self.data_plane = self._part_creator = self._handovers = self._restore = None
+        self.data_plane = self._part_creator = self._restore = None
         state_bytes, self._states = sum(state.get_size() for state in self._states.values()), {}
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
@@ -282,10 +264,7 @@ class ServerNode(SessionNode):
             self._fence_peers(change.workers.removed)
             self._start_data_plane(assignment, self._restore)
         elif self.data_plane and assignment.generation == self._generation:
-            if self._handovers:
-                self._handovers.apply_assignment(assignment, self._reply.term)
-            else:
-                self.data_plane.update_assignment(assignment)
+            self.data_plane.update_assignment(assignment)
             self._fenced.extend(
                 peer_id for peer_id in previous_workers if peer_id not in self._assignments.workers
             )
@@ -301,14 +280,14 @@ class ServerNode(SessionNode):
             plane.update_assignment(self._assignments.apply_unread_count(change, plane.assignment))
             self._acknowledge_change(plane, change.number)
 
-    def _report_deliveries(self, plane: DataPlane) -> None:
+    def _report_deliveries(self, plane: ServerExchange) -> None:
         if deliveries := plane.take_deliveries():
             for worker_id, delivery in deliveries.items():
                 self._deliveries[worker_id] = delivery.merge_hops(self._deliveries.get(worker_id))
             report = messages.DeliveriesReported(self._generation, dict(self._deliveries))
             self._send_persistent(report)
 
-    def _acknowledge_change(self, plane: DataPlane, number: int) -> None:
+    def _acknowledge_change(self, plane: ServerExchange, number: int) -> None:
         self._report_deliveries(plane)
         generation = plane.assignment.generation
         version = max(map(plane.get_published_version, plane.states), default=0)
@@ -323,7 +302,7 @@ class ServerNode(SessionNode):
         self._restore = None
         self._generation, self._deliveries = assignment.generation, {}
         self._states = states = dict(sorted(restore.states.items()))
-        self.data_plane = (ServerBuckets if self._context.flows else ServerExchange)(
+        self.data_plane = ServerExchange(
             self._context, self.identity, assignment, restore.layout, states
         )
         worker_count = self._context.config.cluster.worker_count
@@ -336,16 +315,4 @@ class ServerNode(SessionNode):
             WorkerStateTable(worker_states or restore.worker_states),
             self._send_to_leader,
             self._send_persistent,
-        )
-        if isinstance(self.data_plane, ServerBuckets):  # Its shards do not move.
-            return
-        self._handovers = HandoverService(
-            ShardHost(
-                self._context,
-                self._clock,
-                restore.layout,
-                self.data_plane,
-                self._part_creator,
-                self._send_to_leader,
-            )
         )

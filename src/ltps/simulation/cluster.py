@@ -12,7 +12,6 @@ from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.flow.host_flows import HostFlows
-from ltps.flow.interfaces import is_bucket_exchange_selected
 from ltps.launcher.host import OUTCOME_TIMEOUT_S
 from ltps.launcher.supervisor import END_TIMEOUT_COUNT
 from ltps.link.interfaces import Address, Network, NodeContext, Peer, PeerId, Role
@@ -160,7 +159,7 @@ class Cluster:
         )
         network = process.host_network
         host_context = dataclasses.replace(context, network=cast(Network, network))
-        if is_bucket_exchange_selected() and slot.role in ("server", "worker", "relay"):
+        if slot.role in ("server", "worker", "relay"):
             flows = process.open_flows()
             context = dataclasses.replace(context, flows=flows)
             host_flows = HostFlows(flows, network, SimulatedArena())

@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.buckets.server import ServerBuckets
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
+from ltps.exchange.server import ServerExchange
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, ShardActivated
@@ -145,7 +145,7 @@ class Oracle:
             if shard in generation.moved_shards:
                 generation.moved_shards.remove(shard)
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
-            if isinstance(plane, ServerBuckets):
+            if isinstance(plane, ServerExchange):
                 tiles = plane.get_tile_versions()
             else:
                 tiles = {ALL_ROWS: plane.get_dense_version(shard)}

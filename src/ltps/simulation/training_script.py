@@ -8,7 +8,8 @@ from collections.abc import Callable
 import numpy as np
 
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.worker.gradient_buckets import CheckedGradient
 from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
@@ -115,7 +116,7 @@ class TrainingScript:
             self._substituted.clear()
             self._oracle.check_restored_states(self._identity, start)
         self._has_pending_dense = not node.has_dense_rows(range(len(start.dense)))
-        if not (node.context.flows and self._is_interrupted(start)):
+        if not self._is_interrupted(start):
             self._check_dense_rows(start)
         if start.needs_state:
             node.submit_state(self._capture_state())
@@ -183,14 +184,11 @@ class TrainingScript:
         else:
             gradient.dense_values[0, 0] = np.nan
         if is_finite and self._weight_s:
-            rows = self._node.encode_gradient(
-                Gradient(ids[:0], gradient.dense_values[:0], gradient.tables)
-            )
+            rows = CheckedGradient(Gradient(ids[:0], gradient.dense_values[:0], gradient.tables))
             is_last = start.step + 1 >= self._stop_step and not workload.options.breaks_loop
             self._node.push_rows(rows, workload.hyperparameters, is_flush or is_last)
             dense = dataclasses.replace(gradient, tables={})
-            if self._node.context.flows:
-                dense = self._push_first_tiles(dense)
+            dense = self._push_first_tiles(dense)
             self._call_later(
                 self._weight_s, functools.partial(self._end_step, start, dense, is_flush)
             )
@@ -201,7 +199,7 @@ class TrainingScript:
         """Send some of the first dense rows, and return the others."""
         rows, values = gradient.dense_rows, gradient.dense_values
         count = self._rng.integers(len(rows))
-        part = self._node.encode_gradient(Gradient(rows[:0], values[:0], {}, [(0, values[:count])]))
+        part = CheckedGradient(Gradient(rows[:0], values[:0], {}, [(0, values[:count])]))
         self._node.send_slice(part.critical)
         return Gradient(rows[count:], values[count:], {})
 
@@ -210,7 +208,7 @@ class TrainingScript:
         self._next_step = start.step + 1
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
-        encoded = self._node.encode_gradient(gradient)
+        encoded = CheckedGradient(gradient)
         # A first step has no interval from which `ltps verify` could subtract the waits.
         is_first = start.generation != self._pushed_generation
         script_s = self._script_s if is_first or self._node.is_step_interrupted() else None

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.config.schema import DataScope, JobConfig
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
 

@@ -4,14 +4,16 @@ A model is a list of segments, each a matrix of rows. Segment 0 holds all dense 
 flattened, each padded to whole rows of DENSE_WIDTH values. Every table is one further segment.
 
 A row hashes to a *slot* (`slots.py`), whatever the cluster's shape. Shard s belongs to *home*
-`s % home_count`, and the shards of each home divide all slots into contiguous ranges, so a row has
-one shard in each home. The one in the row's home owns it. By default, all shards together divide
-the slots into equal contiguous ranges; each lies within that shard's range in its home.
+`s * home_count // shard_count`, and the shards of each home divide all slots into contiguous
+ranges, so a row has one shard in each home. The one in the row's home owns it. By default, all
+shards together divide the slots into equal contiguous ranges, with the homes taking turns; each
+range lies within that shard's range in its home.
 
 A block is the unit of transfer: a row, or an equal slice of a row wider than MAX_BLOCK_WIDTH.
 """
 
 import functools
+import itertools
 import math
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Self
@@ -57,6 +59,10 @@ class Layout:
         self.model = model
         self.shard_count = shard_count
         self.home_count = home_count
+        bounds = [-(-home * shard_count // home_count) for home in range(home_count + 1)]
+        self._homes = [range(*pair) for pair in itertools.pairwise(bounds)]
+        turns = itertools.zip_longest(*sorted(self._homes, key=len, reverse=True))
+        self._default_order = [shard for turn in turns for shard in turn if shard is not None]
         self.dense_rows: dict[str, range] = {}
         """Each dense parameter's rows in segment 0."""
         row_count = 0
@@ -80,18 +86,21 @@ class Layout:
     @functools.cached_property
     def slot_shards(self) -> Ids:
         """By home and slot."""
-        homes = np.arange(self.home_count)[:, None]
-        shard_counts = -((homes - self.shard_count) // self.home_count)
-        return np.arange(SLOT_COUNT) * shard_counts // SLOT_COUNT * self.home_count + homes
+        return np.stack(
+            [item.start + np.arange(SLOT_COUNT) * len(item) // SLOT_COUNT for item in self._homes]
+        )
+
+    def get_home(self, shard: int) -> int:
+        return shard * self.home_count // self.shard_count
 
     def get_home_slots(self, shard: int) -> range:
         """Return the slots that `shard` has in its home."""
-        index, home = divmod(shard, self.home_count)
-        return divide_slots(index, len(range(home, self.shard_count, self.home_count)))
+        shards = self._homes[self.get_home(shard)]
+        return divide_slots(shard - shards.start, len(shards))
 
     def get_default_slots(self, shard: int) -> range:
         """Return those of `get_home_slots(shard)` whose default home is the shard's."""
-        return divide_slots(shard, self.shard_count)
+        return divide_slots(self._default_order.index(shard), self.shard_count)
 
     def get_default_rows(self, segment: int, shard: int) -> SlotRows:
         """Return the rows of `get_default_slots(shard)`; a dynamic table has none."""
@@ -111,12 +120,12 @@ class Layout:
     @functools.cached_property
     def default_shards(self) -> Ids:
         """By slot."""
-        return np.arange(SLOT_COUNT) * self.shard_count // SLOT_COUNT
+        return np.take(self._default_order, np.arange(SLOT_COUNT) * self.shard_count // SLOT_COUNT)
 
     @functools.cached_property
     def default_homes(self) -> Ids:
         """By slot."""
-        return self.default_shards % self.home_count
+        return self.default_shards * self.home_count // self.shard_count
 
     @functools.cached_property
     def dense_local_rows(self) -> NDArray[np.int32]:

@@ -10,7 +10,6 @@ import torch
 from ltps.checkpoint.parts import list_changed_buffers
 from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.flow.interfaces import is_bucket_exchange_selected
 from ltps.logs.training_events import StepCountEstimated
 from ltps.tensors.layout import Ids, Values
 from ltps.torch.data.batches import Batch, BatchSource, DataEnd, RowPrefetcher
@@ -55,7 +54,6 @@ class WorkerSteps:
         self._client = client
         self._local_state = local_state
         self._replica = replica
-        self._uses_buckets = is_bucket_exchange_selected()
         replica.wait_for_rows, replica.check_lookup = self._wait_for_dense_rows, self.check_lookup
         self._schedule = schedule
         self._prefetcher = prefetcher
@@ -140,8 +138,7 @@ class WorkerSteps:
                 self.store_renormalized_rows(is_gradient_final=True)
                 tables = self._replica.collect_row_gradients()
                 hyperparameters = self._schedule.get_hyperparameters()
-                has_stage = bool(tables) or self._uses_buckets
-                if has_stage and self._client.push_rows(tables, hyperparameters, is_flush):
+                if self._client.push_rows(tables, hyperparameters, is_flush):
                     self._replica.has_pushed_rows = True
                     self._replica.pushed_tables.update(tables)
 
@@ -206,9 +203,7 @@ class WorkerSteps:
             self._prefetcher.load_batches(state.source, state.next_step)
             self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
-        self.begin_step(
-            allows_pending_dense=self._uses_buckets and self._replica.pending.is_enabled
-        )
+        self.begin_step(allows_pending_dense=self._replica.pending.is_enabled)
 
     def _submit_pending_states(self) -> None:
         """A checkpoint needs this worker's state, so none is saved while the loss is bad."""

@@ -12,22 +12,21 @@ from typing import Any, NoReturn, Protocol
 
 import numpy as np
 
-from ltps.buckets.worker_gradient import CheckedGradient
 from ltps.config.schema import DataScope
 from ltps.control.script_messages import FinishRequested, LoopProgress
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.push.gradient_encoder import EncodedGradient
-from ltps.exchange.push.late_estimate import NO_ROWS
-from ltps.exchange.push.worker_gradient import Gradient
-from ltps.link.interfaces import ChunkBatch, Peer
+from ltps.exchange.worker.gradient import NO_ROWS, Gradient
+from ltps.exchange.worker.gradient_buckets import CheckedGradient
+from ltps.exchange.worker.reads import RowLookup
+from ltps.link.interfaces import Peer
 from ltps.tensors.codec import limits_magnitude
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.control import WorkerControl
-from ltps.worker.node import AnyLookup, StepStart, WorkerNode
+from ltps.worker.node import StepStart, WorkerNode
 from ltps.worker.script_clock import ScriptClock
 
 OUTCOME_POLL_INTERVAL_S = 0.05
@@ -71,8 +70,7 @@ class WorkerClient:
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._start: StepStart | None = None
-        self._early_rows: EncodedGradient | CheckedGradient | None = None
-        self._requested_rows: dict[str, AnyLookup | None] = {}
+        self._requested_rows: dict[str, RowLookup | None] = {}
         self.on_finished: Callable[[], None] = lambda: None
         self.config = node.context.config
         self.events = node.context.events
@@ -241,19 +239,19 @@ class WorkerClient:
         `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
         """
         self._continue_unwinding()
-        encoded = self._early_rows = self._node.encode_gradient(Gradient(*NO_ROWS, tables))
+        encoded = CheckedGradient(Gradient(*NO_ROWS, tables))
         if encoded.is_finite:
             self._loop.call_soon(lambda _: self._node.push_rows(encoded, hyperparameters, is_flush))
         return encoded.is_finite
 
     def push_dense_views(self, views: list[tuple[int, Values]]) -> bool:
         """Like `push_rows`, after it and any number of times, for `Gradient.dense_views`."""
-        encoded = self._node.encode_gradient(Gradient(*NO_ROWS, {}, views), self._send_slice)
+        encoded = CheckedGradient(Gradient(*NO_ROWS, {}, views))
         if encoded.is_finite:
             self._send_slice(encoded.critical)
         return encoded.is_finite
 
-    def _send_slice(self, part: list[ChunkBatch] | Gradient) -> None:
+    def _send_slice(self, part: Gradient) -> None:
         self._loop.call_soon(lambda _: self._node.send_slice(part))
 
     @script_clock.exclude_time()
@@ -266,7 +264,7 @@ class WorkerClient:
         norm_limit: tuple[float, float] | None = None,
         awaits_all_workers: bool = False,
     ) -> bool:
-        """Encode and queue `gradient`. Return False if it is refused as non-finite.
+        """Queue `gradient`. Return False if it is refused as non-finite.
 
         `is_flush` marks a step that may be the last, so that it leaves no residual.
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
@@ -274,7 +272,7 @@ class WorkerClient:
         """
         gradient = dataclasses.replace(gradient, is_clipped=limits_magnitude(norm_limit))
         self._continue_unwinding()
-        encoded = self._node.encode_gradient(gradient, self._send_slice)
+        encoded = CheckedGradient(gradient)
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,
@@ -289,10 +287,6 @@ class WorkerClient:
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
-        # The loop would encode the private rows only when the next version arrives.
-        for item in filter(None, (self._early_rows, encoded)):
-            item.encode_private()
-        self._early_rows = None
         return encoded.is_finite
 
     def submit_state(self, state: WorkerState) -> None:

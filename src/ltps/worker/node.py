@@ -10,21 +10,16 @@ from typing import Any
 
 import numpy as np
 
-from ltps.buckets.context import Context
-from ltps.buckets.worker import WorkerBuckets
-from ltps.buckets.worker_gradient import CheckedGradient
-from ltps.buckets.worker_reads import RowLookup
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
-from ltps.exchange.context import DataContext
-from ltps.exchange.pull.step_rows import Lookup
-from ltps.exchange.push.gradient_encoder import EncodedGradient, SliceCallback
-from ltps.exchange.push.late_estimate import NO_ROWS
-from ltps.exchange.push.worker_gradient import Gradient
-from ltps.exchange.worker_exchange import WorkerExchange
+from ltps.exchange.context import Context
+from ltps.exchange.worker.gradient import NO_ROWS, Gradient
+from ltps.exchange.worker.gradient_buckets import CheckedGradient
+from ltps.exchange.worker.reads import RowLookup
+from ltps.exchange.worker.worker import WorkerExchange
 from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
     ChunkBatch,
@@ -41,9 +36,6 @@ from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
 from ltps.worker.renormalization import RowRenormalizer
 
-DataPlane = WorkerExchange | WorkerBuckets
-AnyLookup = Lookup | RowLookup
-
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
 
@@ -59,7 +51,7 @@ class StepStart:
     restored_states: dict[int, WorkerState]
     needs_state: bool
     """Whether a checkpoint needs `submit_state` for this step."""
-    prefetched_rows: Mapping[str, AnyLookup]
+    prefetched_rows: Mapping[str, RowLookup]
     """By table: copies that another thread may gather from."""
     first_step: int = 0
     """The generation's first step."""
@@ -86,7 +78,7 @@ class WorkerNode:
         self._relay_paths = RelayPathChecker(context.network, context.config.cluster)
         self._renormalizer = RowRenormalizer()
         self._assignment: Assignment | None = None
-        self._data_plane: DataPlane | None = None
+        self._data_plane: WorkerExchange | None = None
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
         self._captured_checkpoint: tuple[int, int] | None = None
@@ -131,7 +123,7 @@ class WorkerNode:
     def restrict_data_scope(self, data_scope: DataScope) -> None:
         self.control.restrict_data_scope(self._layout.model, data_scope)
 
-    def _get_caller_data_plane(self) -> DataPlane | None:
+    def _get_caller_data_plane(self) -> WorkerExchange | None:
         plane = self._data_plane
         return plane if plane and plane.context.generation == self._caller_generation else None
 
@@ -144,7 +136,7 @@ class WorkerNode:
         plane = self._get_caller_data_plane()
         return plane.averaged_norm if plane else None
 
-    def _may_proceed(self, plane: DataPlane, now: float) -> bool:
+    def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
         self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
         self._log_reader_wait(plane.context.generation, now)
@@ -196,7 +188,7 @@ class WorkerNode:
     def has_dense_rows(self, rows: range) -> bool:
         """Return whether `rows` are current, or the step is interrupted. Safe on any thread."""
         plane = self._get_caller_data_plane()
-        return not isinstance(plane, WorkerBuckets) or plane.dense_reads.has_rows(rows)
+        return not isinstance(plane, WorkerExchange) or plane.dense_reads.has_rows(rows)
 
     def await_dense_rows(self, rows: range, on_ready: Callable[[None], None]) -> None:
         self._operation = lambda now: on_ready(None) if self.has_dense_rows(rows) else math.inf
@@ -222,7 +214,7 @@ class WorkerNode:
 
         self._operation = try_confirm
 
-    def _log_final_absence(self, plane: DataPlane) -> None:
+    def _log_final_absence(self, plane: WorkerExchange) -> None:
         """A worker that rejoins with no step left gets no StepStart from which to log this."""
         context, first_step = plane.context, plane.first_absent_step
         if (step_count := plane.step - first_step) > 0:
@@ -230,7 +222,7 @@ class WorkerNode:
                 BatchesSkipped(first_step, step_count, context.generation, context.identity.index)
             )
 
-    def _start_step(self, plane: DataPlane) -> StepStart:
+    def _start_step(self, plane: WorkerExchange) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         prefetched_rows = plane.start_step(self.dense)
         self.control.step = self._caller_step = plane.step
@@ -259,7 +251,7 @@ class WorkerNode:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
         return self.control.get_partition(step)
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> AnyLookup | None:
+    def prefetch_rows(self, step: int, table: str, ids: Ids) -> RowLookup | None:
         plane = self._get_caller_data_plane()
         return plane.request_rows(step, table, ids) if plane else None
 
@@ -318,18 +310,8 @@ class WorkerNode:
     def release_shards(self) -> None:
         self.control.needs_shards = False
 
-    def encode_gradient(
-        self, gradient: Gradient, send_slice: SliceCallback | None = None
-    ) -> EncodedGradient | CheckedGradient:
-        """Encode `gradient` for `push_gradient`. Safe on the caller's thread."""
-        if isinstance(plane := self._get_caller_data_plane(), WorkerBuckets):
-            return CheckedGradient(gradient)
-        if plane:
-            return plane.encode_gradient(gradient, self._caller_step, send_slice)
-        return EncodedGradient([], list, [], [])
-
     def send_slice(self, part: Any) -> None:
-        """`part` is the `critical` one of a result of `encode_gradient`."""
+        """`part` is finite."""
         if plane := self._get_caller_data_plane():
             plane.send_slice(part)
 
@@ -338,7 +320,7 @@ class WorkerNode:
             plane.idle_step_count = self.control.idle_step_count
             plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
 
-    def _is_flushed(self, plane: DataPlane) -> bool:
+    def _is_flushed(self, plane: WorkerExchange) -> bool:
         return self.control.is_flushed(plane.step + 1)
 
     def push_gradient(
@@ -374,7 +356,7 @@ class WorkerNode:
     def push_idle_step(self, now: float) -> None:
         if plane := self._get_caller_data_plane():
             self.context.events.emit(IdleStep(plane.context.generation, plane.step))
-            self.push_gradient(self.encode_gradient(Gradient(*NO_ROWS, {})), [], False, True, now)
+            self.push_gradient(CheckedGradient(Gradient(*NO_ROWS, {})), [], False, True, now)
 
     def average_metrics(
         self,
@@ -470,20 +452,16 @@ class WorkerNode:
                 self.control.leave_job(reason)
             self.control.handle_message(source, message, now)
             self._follow_assignment()
-            plane = self._data_plane
-            if isinstance(plane, WorkerExchange) and self.control.checkpoint_step is not None:
-                plane.context.carry_log.add_checkpoint(self.control.checkpoint_step)
         elif self._data_plane:
             self._data_plane.handle_message(source, message)
 
     def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if isinstance(self._data_plane, WorkerExchange):
-            self._data_plane.handle_chunks(source, chunks)
+        pass
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
     ) -> None:
-        if isinstance(self._data_plane, WorkerBuckets):
+        if self._data_plane:
             self._data_plane.handle_payload(source, tag, payload)
 
     def _follow_assignment(self) -> None:
@@ -498,10 +476,7 @@ class WorkerNode:
             self._data_plane.close("rollback")
         arguments = self.context, identity, assignment, self._layout
         is_initial = identity.peer_id in assignment.initial_workers
-        if self.context.flows:
-            self._data_plane = WorkerBuckets(Context(*arguments), is_initial)
-        else:
-            self._data_plane = WorkerExchange(DataContext(*arguments), is_initial)
+        self._data_plane = WorkerExchange(Context(*arguments), is_initial)
         self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:

@@ -7,9 +7,8 @@ lookup renormalizes its own copy.
 import itertools
 import math
 
-from ltps.buckets.context import Context
 from ltps.control.script_messages import RenormalizationEnded, RenormalizationRequested
-from ltps.exchange.context import DataContext
+from ltps.exchange.context import Context
 from ltps.link.interfaces import PeerId
 from ltps.tensors.layout import Ids
 
@@ -26,7 +25,7 @@ class RowRenormalizer:
         """By id of each request that awaits a reply."""
         self._retry_time = -math.inf
 
-    def replace_requests(self, context: DataContext | Context, table: str, ids: Ids) -> None:
+    def replace_requests(self, context: Context, table: str, ids: Ids) -> None:
         self._requests, self._recipients = {}, {}
         segment = context.layout.table_segments[table]
         shards = context.layout.locate_rows(segment, ids)
@@ -45,7 +44,7 @@ class RowRenormalizer:
         else:
             self._retry_time = now + _RETRY_INTERVAL_S
 
-    def send_requests(self, context: DataContext | Context, now: float) -> float | None:
+    def send_requests(self, context: Context, now: float) -> float | None:
         """Return None once all are applied, and otherwise the time of the next call."""
         if not self._requests:
             return None

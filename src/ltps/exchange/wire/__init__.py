@@ -1,1 +1,1 @@
-"""The formats of chunks and messages, and their sending."""
+"""What the processes of the exchange send to each other."""

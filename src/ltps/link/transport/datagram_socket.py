@@ -9,7 +9,6 @@ import struct
 import psutil
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import is_bucket_exchange_selected
 from ltps.link.burst import PACKET_OVERHEAD, Kind, count_units
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Address, Node
@@ -98,7 +97,7 @@ class DatagramSocket:
         descriptor = self._socket.fileno()
         key_context = create_key_context(secret, peer_id)
         # Only flows detect a path that drops GSO packets, and they then carry the steps.
-        uses_gso = uses_gso and not is_bucket_exchange_selected()
+        uses_gso = False
         self._ring = create_ring(descriptor, key_context, payload_size, uses_gso)
         self._receiver = create_receiver(
             socket_reader.create_buffers(key_context, payload_size),

@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ltps.exchange.push.worker_gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
 from ltps.torch.model.dense_embeddings import find_torchrec_tables

@@ -7,7 +7,6 @@ import torch
 from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
-from ltps.flow.interfaces import is_bucket_exchange_selected
 from ltps.logs.training_events import OverlapMeasured
 from ltps.tensors.codec import MAX_GRADIENT_MAGNITUDE
 from ltps.torch.model.overlap.graph import SplitPlan, plan_split
@@ -32,8 +31,7 @@ class BackwardSplitter:
         self._tables = tables
         table_names = {table.name for table in tables}
         self._dense_parameters = [item for item, name in names.items() if name not in table_names]
-        self._has_tiles = is_bucket_exchange_selected()
-        self.is_enabled = bool(tables) or self._has_tiles
+        self.is_enabled = True
         self._emit_event = emit_event
         self._next_hook_id = RemovableHandle.next_id
         self._event = OverlapMeasured(0, 0, 0.0, [])
@@ -68,8 +66,7 @@ class BackwardSplitter:
         elif plan.products:
             push_rows()
             start_time = time.monotonic()
-            if self._has_tiles:
-                push_tiles(plan.products)
+            push_tiles(plan.products)
             _compute_products(plan.products, push_weights)
             self._event.split_step_count += 1
             self._event.overlap_ms += 1000 * (time.monotonic() - start_time)
@@ -77,7 +74,7 @@ class BackwardSplitter:
     def _may_be_non_finite(self, products: list[WeightProduct]) -> bool:
         """A non-finite gradient is discarded whole, but pushed rows cannot be recalled."""
         # A product, which is at most half the limit, may be added to an accumulated gradient.
-        limit = MAX_GRADIENT_MAGNITUDE / 2 if self._has_tiles else MAX_GRADIENT_MAGNITUDE
+        limit = MAX_GRADIENT_MAGNITUDE / 2
         return any(item.may_overflow() for item in products) or not all(
             compute_max_magnitude(item.grad) <= limit
             for item in self._dense_parameters
@@ -110,8 +107,8 @@ class BackwardSplitter:
         if loss.grad_fn is None:
             return SplitPlan([])
         row_value_count = sum(table.count_trained_values() for table in self._tables)
-        if self._has_tiles:  # The dense segment's rows then travel during the computation too.
-            row_value_count += sum(map(Tensor.numel, self._dense_parameters))
+        # The dense segment's rows travel during the computation too.
+        row_value_count += sum(map(Tensor.numel, self._dense_parameters))
         return plan_split(loss.grad_fn, self._names, row_value_count)
 
 

@@ -1,0 +1,1 @@
+"""The side of a worker, relay or aggregator that faces its next hops."""

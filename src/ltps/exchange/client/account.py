@@ -1,0 +1,67 @@
+"""A sender's count of its gradient rows, for the log."""
+
+import msgspec
+
+from ltps.exchange.context import Context
+from ltps.logs.exchange_events import (
+    AccountClosed,
+    DiscardReason,
+    GradientAccount,
+    GradientDiscarded,
+)
+
+
+class Account:
+    """A row is pending until every owner that the sender reaches has applied its step."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._totals = GradientAccount()
+        self._initial_counts = context.flows.get_sent_counts()
+        self._pending: dict[int, tuple[int, int]] = {}
+        """By step: the numbers of rows and of chunks."""
+
+    def record_message(self, step: int, row_count: int, chunk_count: int) -> None:
+        self._totals.computed += row_count
+        self._totals.pending += row_count
+        self._totals.sent_chunk_count += chunk_count
+        counts = self._pending.get(step, (0, 0))
+        self._pending[step] = counts[0] + row_count, counts[1] + chunk_count
+
+    def discard_rows(self, shard: int | None, step: int, reason: DiscardReason, count: int) -> None:
+        context = self._context
+        self._totals.discarded += count
+        context.events.emit(GradientDiscarded(context.generation, shard, step, reason, count, {}))
+
+    def refuse_rows(self, step: int, row_count: int) -> None:
+        self._totals.computed += row_count
+        self.discard_rows(None, step, "non_finite", row_count)
+
+    def settle_steps(self, stop_step: int) -> GradientAccount:
+        """Count the steps below `stop_step` as applied, and return a copy of the totals."""
+        totals = self._totals
+        for step in [key for key in self._pending if key < stop_step]:
+            row_count, chunk_count = self._pending.pop(step)
+            totals.pending -= row_count
+            totals.applied += row_count
+            totals.accepted_chunk_count += chunk_count
+            totals.sealed_chunk_count += chunk_count
+        # The transport counts repairs for all payloads, so gradients get their share.
+        counts, initial = self._context.flows.get_sent_counts(), self._initial_counts
+        fraction = (counts.lost_count - initial.lost_count) / max(
+            counts.chunk_count - initial.chunk_count, 1
+        )
+        repair_count = max(
+            round(fraction * totals.sent_chunk_count), totals.retransmitted_chunk_count
+        )
+        totals.retransmitted_chunk_count = repair_count
+        return msgspec.structs.replace(totals, oldest_pending_step=min(self._pending, default=None))
+
+    def close(
+        self, shard: int | None, stop_step: int, reason: DiscardReason, is_evicted: bool = False
+    ) -> None:
+        self.settle_steps(stop_step)
+        for step, (row_count, _) in sorted(self._pending.items()):
+            self.discard_rows(shard, step, reason, row_count)
+        context, self._totals.pending, self._pending = self._context, 0, {}
+        context.events.emit(AccountClosed(context.generation, shard, self._totals, is_evicted))

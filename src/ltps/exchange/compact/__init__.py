@@ -1,0 +1,1 @@
+"""The rounding of `transport.encoding = "compact"`."""

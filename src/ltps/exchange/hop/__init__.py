@@ -1,0 +1,1 @@
+"""Receives, closes and sums buckets: relays, aggregators and the base of owners."""

@@ -1,0 +1,297 @@
+"""When a hop may close a bucket that lacks gradients. `CloseRule._evaluate_site` is the rule."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from ltps.exchange.context import Context
+from ltps.exchange.hop.inbox import Gathering, Inbox, Part, StepInbox
+from ltps.exchange.hop.lateness import LatenessBudget, compute_absence_limit
+from ltps.exchange.hop.roster import Client, Roster, create_site_masks, list_worker_names
+from ltps.exchange.hop.step_log import StepLog
+from ltps.exchange.hop.step_timer import StepTimer
+from ltps.exchange.wire.payloads import PRIVATE, Level
+from ltps.flow.interfaces import PartialPayload
+from ltps.logs.exchange_events import DelayCause, Hop
+
+GRACE_FRACTION = 0.05
+"""Of the step timeout: the shortest time for which repairs must have stalled."""
+REPAIR_ROUND_TRIP_COUNT = 4
+PRIVATE_TIMEOUT_FRACTION = 0.5
+"""Of the step timeout. The rest of the computation is left for the replies that follow."""
+RELAY_ABSENCE_LIMIT = 0.5
+"""The next hop counts a relay's late workers against the loss limit."""
+
+
+@dataclass(slots=True)
+class SiteStatus:
+    """What a bucket has of one site's gradient."""
+
+    site: str
+    due_workers: int = 0
+    absent_workers: int = 0
+    silent_clients: list[Client] = field(default_factory=list)
+    """Those of which nothing can be summed."""
+    partials: list[Part] = field(default_factory=list)
+    chunk_count: int = 0
+    """Of the other clients' messages."""
+    lost_count: float = 0.0
+    """The part of `chunk_count` that this hop or an earlier one lacks."""
+
+    @property
+    def absent_fraction(self) -> float:
+        return self.absent_workers.bit_count() / max(self.due_workers.bit_count(), 1)
+
+    @property
+    def absent_chunk_count(self) -> int:
+        """An estimate from the sizes of the other messages."""
+        absent_count = self.absent_workers.bit_count()
+        present_count = max(self.due_workers.bit_count() - absent_count, 1)
+        return max(absent_count, self.chunk_count * absent_count // present_count)
+
+    @property
+    def missing_fraction(self) -> float:
+        absent_count = self.absent_chunk_count
+        return (absent_count + self.lost_count) / max(absent_count + self.chunk_count, 1)
+
+
+class CloseRule:
+    def __init__(self, context: Context, hop: Hop, roster: Roster, inbox: Inbox, log: StepLog):
+        self._context = context
+        self._sync = sync = context.config.sync
+        self._hop = hop
+        self._roster = roster
+        self._inbox = inbox
+        self._log = log
+        self._site_masks = create_site_masks(context.assignment.partition_sites)
+        self.timer = StepTimer(context.config)
+        self._private_expiry: tuple[int, float] = -1, math.inf
+        """The last step whose critical buckets have closed, and its private bucket's timer."""
+        self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
+        self._quorum_times: dict[tuple[int, str], float] = {}
+        """By step and site."""
+        self._progress: dict[Gathering, tuple[int, float]] = {}
+        """The chunks that its partial messages had, and when to count them again."""
+
+    def _get_expiry_time(self, gathering: Gathering) -> float:
+        step, private_time = self._private_expiry
+        if gathering.step < step:
+            return -math.inf
+        if gathering.bucket == PRIVATE:
+            return private_time if gathering.step == step else math.inf
+        return self.timer.expiry_time
+
+    def try_close(self, gathering: Gathering, now: float) -> float | None:
+        """Close `gathering` and return None, or else return when to try again without input."""
+        if gathering.step >= self._roster.hold_step:
+            return math.inf
+        statuses, expiry_time = list[SiteStatus](), self._get_expiry_time(gathering)
+        if self._awaits_earlier_steps(gathering, now >= expiry_time):
+            self._inbox.blocked[gathering] = None
+            return expiry_time if now < expiry_time else math.inf
+        if gathering.outstanding:
+            if now < expiry_time and not self._may_reach_quorum(gathering):
+                return expiry_time
+            partials: dict[Client, PartialPayload] | None = {}
+            if now >= expiry_time:
+                partials = self._find_stalled_messages(gathering, now)
+            if partials is None:
+                return self._progress[gathering][1]
+            statuses = self.measure_sites(gathering, partials)
+            close_time = max(self._evaluate_site(gathering, item, now) for item in statuses)
+            if close_time > now:
+                return min(close_time, expiry_time) if now < expiry_time else close_time
+        self._inbox.close_gathering(gathering)
+        self._progress.pop(gathering, None)
+        for status in statuses:
+            inbox, late_workers = (
+                gathering.inbox,
+                status.absent_workers & ~gathering.inbox.omitted_workers,
+            )
+            inbox.omitted_workers |= late_workers
+            if now < expiry_time and self._hop != "shard":
+                inbox.quorum_omissions |= late_workers
+            for part in status.partials:
+                self._inbox.accept_partial_message(gathering, part)
+            self._log.record_omissions(gathering.step, status)
+        if gathering.bucket != PRIVATE and not gathering.inbox.open_critical_count:
+            self._end_critical_buckets(gathering.inbox, now)
+        return None
+
+    def _awaits_earlier_steps(self, gathering: Gathering, is_overdue: bool) -> bool:
+        """Return whether a gradient has yet to arrive that no later step may take."""
+        last_step = gathering.step - (1 if gathering.inbox.is_flush else self._sync.staleness_bound)
+        earlier = self._inbox.list_earlier_gatherings(gathering)
+        awaited = [item for item in earlier if item.outstanding and item.step <= last_step]
+        for status in self.measure_sites(awaited[0]) if awaited and is_overdue else ():
+            if status.absent_workers or status.lost_count:
+                names = list_worker_names(status.absent_workers)
+                cause: DelayCause = "computing_workers" if names else "loss"
+                self._log.log_delay(gathering.step, status.site, 0.0, cause, names)
+        return bool(awaited)
+
+    def _may_reach_quorum(self, gathering: Gathering) -> bool:
+        """Measuring takes time, so before the timer expires it needs nearly all clients."""
+        inflow_count = len(gathering.inflows)
+        if all(client in gathering.inflows for client in gathering.outstanding):
+            return True
+        if self._inbox.needs_complete_steps or gathering.inbox.is_flush:
+            return False
+        due_count = len(self._roster.get_due_clients(gathering.step))
+        limit = RELAY_ABSENCE_LIMIT if gathering.inbox.omitted_workers else 0
+        return due_count - inflow_count <= max(limit, self._sync.loss_limit) * due_count
+
+    def measure_sites(
+        self, gathering: Gathering, partials: dict[Client, PartialPayload] | None = None
+    ) -> list[SiteStatus]:
+        statuses = {site: SiteStatus(site) for site in self._site_masks}
+        due_clients = self._roster.get_due_clients(gathering.step)
+        for client in due_clients.keys() | gathering.inflows.keys():
+            inflow, due_workers = gathering.inflows.get(client), due_clients.get(client, 0)
+            part, is_silent = inflow and inflow.partial, not (inflow and inflow.chunk_count)
+            if partials and client in partials:
+                part = self._inbox.read_partial_message(client, partials[client])
+            if part:
+                provenance = part.header.provenance
+                contributors = int.from_bytes(provenance.contributors, "little")
+                chunk_count, kept_count = part.chunk_count, part.chunk_count - part.missing_count
+                lost_count = chunk_count - kept_count * (1 - provenance.lost_fraction)
+            elif inflow and not is_silent:
+                contributors = due_workers if inflow.is_settled else inflow.contributors
+                chunk_count, lost_count = (
+                    inflow.chunk_count,
+                    inflow.lost_fraction * inflow.chunk_count,
+                )
+            else:
+                contributors, chunk_count, lost_count = 0, 0, 0.0
+            sites = [site for site, mask in self._site_masks.items() if mask & due_workers]
+            for site in sites:
+                status, workers = statuses[site], due_workers & self._site_masks[site]
+                status.due_workers |= workers
+                status.absent_workers |= workers & ~contributors
+                status.chunk_count += chunk_count
+                status.lost_count += lost_count
+                if is_silent and not part:
+                    status.silent_clients.append(client)
+                elif is_silent and part and site == sites[0]:
+                    status.partials.append(part)
+        return list(statuses.values())
+
+    def _find_stalled_messages(
+        self, gathering: Gathering, now: float
+    ) -> dict[Client, PartialPayload] | None:
+        """Return the partial first messages, or None while their repairs get a few round trips.
+
+        In a model that needs complete steps, that wait repeats for as long as chunks arrive.
+        Otherwise a step that lacks bandwidth would always apply the same rows late.
+        """
+        context, progress = self._context, self._progress.get(gathering)
+        if progress and now < progress[1]:
+            return None
+        level = Level.OWNER if self._hop == "shard" else Level.FORWARDER
+        tag = context.get_gradient_tag(level, gathering.step, gathering.bucket)
+        partials = {
+            client: partial
+            for client in gathering.outstanding
+            if client.sent_state and not client.is_removed and client.peer != context.identity
+            if (partial := context.flows.get_partial_payload(client.peer.peer_id, tag))
+        }
+        count = sum(int(partial.is_received.sum()) for partial in partials.values())
+        is_over = progress and (progress[0] == count or not self._inbox.needs_complete_steps)
+        if not partials or is_over:
+            return partials
+        round_trip_s = max(context.flows.get_round_trip_time(c.peer.peer_id) for c in partials)
+        wait_s = max(REPAIR_ROUND_TRIP_COUNT * round_trip_s, self._get_grace())
+        self._progress[gathering] = count, now + wait_s
+        return None
+
+    def _evaluate_site(self, gathering: Gathering, status: SiteStatus, now: float) -> float:
+        """Return the time from which a site lets the bucket close, unless its status changes.
+
+        1. A flush waits for everything. So does every step at a staleness bound of 0.
+        2. A worker is waited for in its first step, and in a model that needs complete steps.
+           Without a deadline, so are that model's lost chunks.
+        3. The site's missing fraction must be within the loss limit.
+        4. Lost chunks are waited for until the timer expires; see `_find_stalled_messages`.
+        5. A late worker is waited for until the timer expires, or until shortly after a quorum if
+           the lateness budget covers it. One that has spent its own budget is waited for.
+        """
+        inbox, absent_workers = gathering.inbox, status.absent_workers
+        if not (absent_workers or status.lost_count or status.partials):
+            is_exact = inbox.is_flush or not self._sync.staleness_bound
+            return math.inf if is_exact else now  # A client's last, empty message is outstanding.
+        is_complete = self._inbox.needs_complete_steps
+        required_workers = -1 if is_complete else self._roster.get_starting_workers(inbox.step)
+        if (
+            inbox.is_flush
+            or not self._sync.staleness_bound
+            or absent_workers & required_workers
+            or (is_complete and not self._sync.step_deadline_ms)
+            or self._exceeds_limit(status)
+        ):
+            return self._delay_close(gathering, status, now)
+        late_workers = absent_workers & ~inbox.omitted_workers
+        if not late_workers or (self._hop == "shard" and not status.silent_clients):
+            return now
+        budget, names = self._budgets[status.site], list_worker_names(late_workers)
+        if indebted_names := budget.list_indebted_senders(names):
+            return self._delay_close(gathering, status, now, indebted_names)
+        wait_time = self._get_expiry_time(gathering)
+        omitted_workers = absent_workers | inbox.omitted_workers & status.due_workers
+        fraction = omitted_workers.bit_count() / status.due_workers.bit_count()
+        is_covered = fraction <= self._sync.loss_limit and budget.covers(fraction, names)
+        if is_covered and gathering.bucket != PRIVATE:
+            quorum_time = self._quorum_times.setdefault((inbox.step, status.site), now)
+            if status.silent_clients:  # The relays of late workers have had their own grace.
+                quorum_time += budget.compute_grace(fraction, self.timer.step_s)
+            wait_time = min(wait_time, quorum_time)
+        return wait_time
+
+    def _exceeds_limit(self, status: SiteStatus) -> bool:
+        limit, assignment = self._sync.loss_limit, self._context.assignment
+        if status.absent_workers == status.due_workers:
+            return True
+        if self._hop == "relay":
+            return status.absent_fraction > max(limit, RELAY_ABSENCE_LIMIT)
+        if self._hop == "shard" and not (status.silent_clients or status.partials):
+            return False  # The site's aggregator has applied the limit.
+        partition_count = len(assignment.partition_sites)
+        absence_limit = compute_absence_limit(limit, assignment.unread_count, partition_count)
+        return status.absent_fraction > absence_limit or status.missing_fraction > limit
+
+    def _get_grace(self) -> float:
+        return GRACE_FRACTION * min(self.timer.timeout_s, 1.0)
+
+    def _delay_close(
+        self, gathering: Gathering, status: SiteStatus, now: float, names: list[str] | None = None
+    ) -> float:
+        """Further chunks may end the delay, but are no input, so this returns a time to poll."""
+        if now < self._get_expiry_time(gathering):
+            return math.inf
+        cause: DelayCause = "absent_senders" if status.absent_workers else "loss"
+        if names:
+            cause = "computing_workers"
+        elif self._hop == "shard" and status.silent_clients:
+            names = [client.peer.name for client in status.silent_clients]
+        names = names or list_worker_names(status.absent_workers)
+        self._log.log_delay(gathering.step, status.site, status.missing_fraction, cause, names)
+        return now + self._get_grace()
+
+    def _end_critical_buckets(self, inbox: StepInbox, now: float) -> None:
+        timer, due_workers = self.timer, self._roster.get_due_workers(inbox.step)
+        is_in_time = now < timer.expiry_time
+        for site, mask in self._site_masks.items():
+            names, due_count = (
+                list_worker_names(inbox.omitted_workers & mask),
+                max((due_workers & mask).bit_count(), 1),
+            )
+            self._budgets[site].record_step(len(names) / due_count, names)
+            if names := list_worker_names(inbox.quorum_omissions & mask):
+                self._log.record_quorum(inbox.step, site, len(names) / due_count, names)
+        self._quorum_times = {}
+        interval_ms = timer.record_close(now, is_in_time or not inbox.omitted_workers)
+        self._log.record_critical_close(inbox, interval_ms, now)
+        self._private_expiry = inbox.step, now + PRIVATE_TIMEOUT_FRACTION * timer.timeout_s
+        self._context.step_s = timer.step_s
+        if private := inbox.gatherings.get(PRIVATE):
+            self._inbox.changed[private] = None

@@ -1,0 +1,72 @@
+"""How much of a site's gradient a hop may leave for the next step, instead of waiting for it."""
+
+from ltps.config.schema import SyncSection
+from ltps.tensors.model import Hyperparameters, ModelSpec
+
+BUDGET_FRACTION = 0.06
+"""Of a site's workers, in the mean step. journal/quorum-close.md has the model quality."""
+WINDOW_STEP_COUNT = 16
+"""The most steps whose unused budget accumulates."""
+SENDER_BURST_COUNT = 3
+"""Each sender has the same budget, and saves this many omissions of it. It may be the only writer
+of some parameters, for which no estimate can stand in."""
+GRACE_FRACTION = 0.02
+"""Of a step: how long a hop with a full budget waits for the other senders of a quorum."""
+MIN_GRACE_S = 0.002
+MIN_STALENESS_BOUND = 3
+"""A late message can hold a residual, and be late again at the next hop, without expiring."""
+_QUORUM_OPTIMIZERS = ("sgd", "adagrad", "rowwise_adagrad")
+"""Those without a moving average of gradients, unless the option `momentum` is set."""
+
+
+def can_omit_workers(model: ModelSpec, hyperparameters: Hyperparameters) -> bool:
+    """Return whether a gradient may join a later step, given the current `hyperparameters`.
+
+    A moving average amplifies the delay of a parameter's only writer, and no worker can tell from
+    its own gradients whether there is one (journal/bug-omitted-workers.md).
+    """
+    return all(
+        group.optimizer in _QUORUM_OPTIMIZERS and not options.get("momentum")
+        for group, options in zip(model.groups, hyperparameters, strict=True)
+    )
+
+
+class LatenessBudget:
+    """A token bucket. The emptier it is, the longer the grace: it is spent on the longest waits."""
+
+    def __init__(self, sync: SyncSection) -> None:
+        has_slack = sync.staleness_bound >= MIN_STALENESS_BOUND
+        self._sender_refill = min(BUDGET_FRACTION, sync.loss_limit)
+        self._refill = self._sender_refill if has_slack else 0.0
+        self._balance = 0.0
+        self._max_debt = max(SENDER_BURST_COUNT, sync.staleness_bound)
+        """Steps whose timer has expired may omit one slow batch up to the staleness bound."""
+        self._debts: dict[str, float] = {}
+        """By sender: its recent omissions, less the budget of the steps since."""
+
+    def covers(self, late_fraction: float, late_names: list[str]) -> bool:
+        debts = (self._debts.get(name, 0) + 1 for name in late_names)
+        return late_fraction < self._balance and max(debts, default=0) <= SENDER_BURST_COUNT
+
+    def list_indebted_senders(self, names: list[str]) -> list[str]:
+        """Return those whose own budget does not cover another omission, even by the timer."""
+        return [name for name in names if self._debts.get(name, 0) + 1 > self._max_debt]
+
+    def compute_grace(self, late_fraction: float, step_s: float) -> float:
+        """Return the seconds between the quorum and a close without the covered `late_fraction`."""
+        scarcity = WINDOW_STEP_COUNT * self._refill / (self._balance - late_fraction)
+        return max(GRACE_FRACTION * step_s, MIN_GRACE_S) * scarcity
+
+    def record_step(self, late_fraction: float, late_names: list[str]) -> None:
+        balance = max(self._balance - late_fraction, 0) + self._refill
+        self._balance = min(balance, WINDOW_STEP_COUNT * self._refill)
+        debts, refill = self._debts, self._sender_refill
+        for name in late_names:
+            debts[name] = min(debts.get(name, 0) + 1, self._max_debt)
+        self._debts = {name: debt - refill for name, debt in debts.items() if debt > refill}
+
+
+def compute_absence_limit(loss_limit: float, unread_count: int, partition_count: int) -> float:
+    """Return the fraction of workers that may be absent besides the unread partitions."""
+    read_count = max(partition_count - unread_count, 1)
+    return max(loss_limit - unread_count * (1 - loss_limit) / read_count, 0)

@@ -1,0 +1,1 @@
+"""Applies buckets to the shards, and answers reads."""

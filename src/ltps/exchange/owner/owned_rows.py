@@ -1,0 +1,112 @@
+"""Answers an owner's row requests, so that every read is current.
+
+A row is *private* in step t if a final reply has marked it so, which needs requests for step t + 1
+that lack it. The private bucket changes only such rows, so other reads do not wait for it.
+
+A plan holds only values that equal the shard's: each update removes the rows that it has changed.
+An early reply is an optimization. If its rows change all the same, a later reply corrects them.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from ltps.exchange.compact.compact import encode_table_rows
+from ltps.exchange.owner.updater import Update, Updater
+from ltps.exchange.plans.plan import Mask
+from ltps.exchange.plans.step_plans import Read, StepPlan, StepPlans
+from ltps.exchange.wire.payloads import Stage
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.layout import Ids
+
+ReplySender = Callable[[StepPlan, Read, Stage, int], None]
+
+
+class OwnedRows:
+    def __init__(
+        self, plans: StepPlans, updater: Updater, send_reply: ReplySender, version: int
+    ) -> None:
+        self._plans = plans
+        self._updater = updater
+        self._send_reply = send_reply
+        self.version = version
+        """Of all rows."""
+        self.shared_version = version
+        """Of all rows but the private ones."""
+        self.is_exact = True
+        """Whether "compact" may not round the rows, since their step may be the last."""
+        self.unmarked_step = version
+        """The first step whose shared bucket is open, so that its rows can still be marked."""
+
+    def remove_changed_rows(self, step: int, updates: list[Update]) -> None:
+        is_splittable = self._updater.is_splittable
+        for plan in self._plans.values():
+            if plan.step <= step or not plan.stored_value_count:
+                continue
+            for update in updates:
+                positions = plan.find_positions(update.ids, update.segment)
+                plan.revisions[positions[positions != ABSENT]] = 0
+            if not is_splittable[1:].all():  # Momentum, expiry or eviction.
+                is_volatile = (plan.revisions[: plan.count] > 0) & ~is_splittable[plan.groups]
+                for part, values in self._updater.read_rows(plan, is_volatile.nonzero()[0]):
+                    is_changed = plan.rows.gather_rows(part).reshape(values.shape) != values
+                    plan.revisions[part[is_changed.any(axis=1)]] = 0
+
+    def send_final_replies(self) -> None:
+        for plan in self._plans.values():
+            if plan.reads and plan.step <= self.shared_version:
+                for read in list(plan.reads):
+                    self._send_final_reply(plan, read)
+                if not plan.reads:
+                    plan.discard_values()
+
+    def _send_final_reply(self, plan: StepPlan, read: Read) -> None:
+        positions = read.positions[plan.revisions[read.positions] == 0]
+        if plan.step > self.version and self._find_private_rows(plan, read.positions, 1).any():
+            return
+        self._load_rows(plan, positions)
+        unmarked = read.positions[plan.stages[read.positions] != Stage.FINAL]
+        plan.stages[unmarked] = Stage.FINAL
+        following = self._plans.get(plan.step + 1)
+        if plan.step >= self.unmarked_step and following and following.count:
+            is_unread = self._find_rows(plan, unmarked, following) == ABSENT
+            plan.is_private[unmarked] = (
+                is_unread & self._updater.is_splittable[plan.groups[unmarked]]
+            )
+        self._send_reply(plan, read, Stage.FINAL, plan.step)
+
+    def send_early_reply(self) -> bool:
+        """Send at most one, for the step after the one being computed. Return whether it did."""
+        plan = self._plans.get(self.shared_version + 1)
+        stage = Stage.SETTLED if self.version == self.shared_version else Stage.EARLY
+        reads = (read for read in plan.reads if read.stage < stage) if plan else iter(())
+        if plan is None or (read := next(reads, None)) is None:
+            return False
+        positions = read.positions[plan.revisions[read.positions] == 0]
+        if previous := self._plans.get(plan.step - 1):  # A step changes the rows that it reads.
+            positions = positions[self._find_rows(plan, positions, previous) == ABSENT]
+        if stage == Stage.EARLY:
+            positions = positions[~self._find_private_rows(plan, positions, 2)]
+        self._load_rows(plan, positions)
+        self._send_reply(plan, read, stage, self.version)
+        return True
+
+    def _find_rows(self, plan: StepPlan, positions: Ids, other: StepPlan) -> Ids:
+        return other.find_positions(plan.ids[positions], plan.groups[positions])
+
+    def _find_private_rows(self, plan: StepPlan, positions: Ids, age: int) -> Mask:
+        """Return which of `positions` are private in the step that is `age` steps earlier."""
+        earlier = self._plans.get(plan.step - age)
+        if earlier is None or not earlier.is_private.any():
+            return np.zeros(len(positions), np.bool_)
+        earlier_positions = self._find_rows(plan, positions, earlier)
+        return earlier.is_private[earlier_positions] & (earlier_positions != ABSENT)
+
+    def _load_rows(self, plan: StepPlan, positions: Ids) -> None:
+        max_errors = self._updater.get_max_errors(self.is_exact)
+        for part, values in self._updater.read_rows(plan, positions):
+            plan.store_values(part, packed := values.reshape(-1))
+            if max_errors is not None:
+                plan.encoded_rows.store_rows(
+                    part, *encode_table_rows(plan, part, packed, max_errors)
+                )

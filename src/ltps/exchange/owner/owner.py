@@ -1,0 +1,400 @@
+"""The shards of one server: applies each bucket when it closes, and publishes the result.
+
+Steps are applied in order. A gradient that missed its bucket joins the same tile, or the shared
+rows, of the next step that closes, and no step passes the staleness bound without it.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from ltps.exchange.client.upstream import create_tile_plan
+from ltps.exchange.context import Context
+from ltps.exchange.hop.hop import Hop
+from ltps.exchange.hop.inbox import Gathering, Part, StepInbox
+from ltps.exchange.hop.roster import Client
+from ltps.exchange.owner import clipping
+from ltps.exchange.owner.clipping import (
+    NORM_METRIC_NAME,
+    ClippingHistory,
+    compute_clipping_scale,
+)
+from ltps.exchange.owner.owned_rows import OwnedRows
+from ltps.exchange.owner.updater import Update, Updater
+from ltps.exchange.plans.plan import Rows
+from ltps.exchange.plans.step_plans import StepPlan
+from ltps.exchange.wire.messages import ClientState, JoinOffer
+from ltps.exchange.wire.payloads import (
+    PRIVATE,
+    SHARED,
+    Description,
+    Header,
+    PartialNorm,
+    Request,
+    TileValues,
+)
+from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.interfaces import Peer, PeerId
+from ltps.logs.exchange_events import DiscardReason, ShardCaptured
+from ltps.logs.training_events import MetricsLogged
+from ltps.tensors.codec import limits_magnitude
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.shard_state import ShardState
+
+SnapshotCallback = Callable[[int, ShardState], None]
+
+MAX_ESTIMATED_FRACTION = 0.125
+"""Of the workers. Each estimate includes the previous one's error, times its ratio."""
+
+
+@dataclass(slots=True)
+class _OpenStep:
+    inbox: StepInbox
+    table_rows: Rows
+    """The sum of both row buckets, less what has been applied."""
+    segments: set[int] = field(default_factory=set)
+    norm_limit: tuple[float, float] | None = None
+    held_updates: dict[int, list[Update]] = field(default_factory=dict)
+    """By bucket: those of a clipped step, until its norm is known."""
+    has_reported_norm: bool = False
+    estimate_ratio: float = 0.0
+
+
+class Owner(Hop):
+    def __init__(
+        self, context: Context, states: dict[int, ShardState], workers: list[Peer]
+    ) -> None:
+        """`workers` are due from the generation's first step."""
+        topology = context.topology
+        number = topology.numbers[context.identity.peer_id]
+
+        def select_own_rows(ids: Ids) -> Ids:
+            return ids[topology.locate_owners(DENSE_SEGMENT, ids) == number]
+
+        tile_plans = {
+            key: create_tile_plan(
+                topology.widths, select_own_rows(np.arange(rows.start, rows.stop))
+            )
+            for key, rows in topology.tiles.items()
+        }
+        super().__init__(context, "shard", list(states), tile_plans)
+        for source, owner in topology.connections:
+            if owner == number:
+                positions = {
+                    key: plan.find_positions(
+                        select_own_rows(topology.list_aggregated_rows(key, source))
+                    )
+                    for key, plan in tile_plans.items()
+                }
+                sites = topology.list_sites(source)
+                served = [worker for worker in workers if worker.site in sites]
+                self._add_client(topology.servers[source], positions, served)
+        for server in topology.servers:
+            context.add_peer(server)
+        self._states = states
+        self._updater = Updater(context, states)
+        self.version = context.first_step
+        self._rows = OwnedRows(self._plans, self._updater, self._send_reply, self.version)
+        self._has_reads = False
+        """Whether a final reply may have become possible."""
+        self._tile_versions = dict.fromkeys(tile_plans, self.version)
+        self._hyperparameters = b""
+        self._norms = clipping.PartialNorms(context)
+        self._clipping = ClippingHistory()
+        self._averaged_norm: tuple[int, float] | None = None
+        self._corrections: dict[int, tuple[Ids, Values]] = {}
+        """By tile: the negated estimate of the previous step."""
+        self._requested_stop_step = 0
+        self._snapshot_request: tuple[int, SnapshotCallback] | None = None
+        self._exact_version = -1
+        self._settled_step = self.version
+        self._open = self._create_open_step()
+
+    def _create_open_step(self) -> _OpenStep:
+        return _OpenStep(self._inbox.open_step(self.version), Rows(self._plans[self.version]))
+
+    @property
+    def published_version(self) -> int:
+        """Follows the last step of which any bucket has closed."""
+        return self.version + self._open.inbox.has_closed_bucket
+
+    @property
+    def dense_version(self) -> int:
+        return min(self._tile_versions.values())
+
+    def get_tile_versions(self) -> dict[range, int]:
+        tiles = self._context.topology.tiles
+        return {tiles[bucket]: version for bucket, version in self._tile_versions.items()}
+
+    @property
+    def lacks_batches(self) -> bool:
+        """Whether gradient of the closed steps may still arrive, or an estimate is uncorrected."""
+        return self._get_settled_step() < self.version or bool(self._corrections)
+
+    def _get_open_step(self) -> int:
+        return self.published_version
+
+    def _get_settled_step(self) -> int:
+        unfinished = (step for step, inbox in self._inbox.steps.items() if inbox.unfinished_count)
+        return min([self.version, *unfinished])
+
+    def _get_offer(self, worker_id: PeerId) -> JoinOffer | None:
+        return self.roster.offers.get(worker_id)
+
+    def _read_tile(self, bucket: int) -> tuple[TileValues, Rows]:
+        rows = Rows(plan := self._tile_plans[bucket])
+        for positions, values in self._updater.read_rows(plan, np.arange(plan.count)):
+            rows.store_rows(positions, values.reshape(-1))
+        return TileValues(
+            bucket, self._tile_versions[bucket], self._settled_step, self._averaged_norm
+        ), rows
+
+    def handle_client_state(self, state: ClientState) -> None:
+        client = self.roster.clients[state.client.peer_id]
+        client.reported_members, client.empty_stop_step = state.members, state.empty_stop_step
+        client.members = {member.peer_id: member for member in state.members}
+        self._has_roster_changed = True
+
+    def handle_payload(
+        self,
+        source: PeerId,
+        header: Header,
+        values: Values,
+        payload: Payload,
+        counts: ChunkCounts,
+        now: float,
+    ) -> None:
+        if isinstance(header, PartialNorm):
+            self._norms.add_report(source, header)
+        else:
+            super().handle_payload(source, header, values, payload, counts, now)
+
+    def _handle_request(self, plan: StepPlan, client: Client, request: Request, now: float) -> None:
+        self._has_reads |= plan.step <= self._rows.shared_version
+
+    def request_steps(self, stop_step: int) -> None:
+        """Let the steps below `stop_step` close even if no worker is due in them."""
+        self._requested_stop_step = max(self._requested_stop_step, stop_step)
+        self._inbox.mark_all_changed()
+
+    def request_snapshot(self, step: int, on_reached: SnapshotCallback) -> None:
+        self._snapshot_request, self._exact_version = (step, on_reached), step
+        self._serve_snapshot_request()
+
+    def _serve_snapshot_request(self) -> None:
+        if self._snapshot_request and self._snapshot_request[0] == self.version:
+            on_reached, self._snapshot_request = self._snapshot_request[1], None
+            for shard, state in self._states.items():
+                versions = self.version, self.published_version
+                self._context.events.emit(ShardCaptured(self._context.generation, shard, *versions))
+                on_reached(shard, state)
+
+    def close(self, reason: DiscardReason, now: float) -> None:
+        if self._open.inbox.has_closed_bucket:  # Workers may have read its values.
+            self._log_step(self._open.inbox, now, self._open.estimate_ratio)
+        self._log.close(reason)
+
+    def publish_final_values(self) -> None:
+        """Repeat a finished job's last version exactly, as the next one: scripts keep it."""
+        self._rows.version = self._rows.shared_version = self.version + 1
+        self._rows.is_exact = True
+        for bucket in self._tile_plans:
+            self._tile_versions[bucket] = self.version + 1
+            self._publish_tile(bucket, is_exact=True)
+
+    def poll(self, now: float, received_version: int) -> float:
+        """Complete at most one step, or send one early reply, so that input does not wait long.
+
+        `received_version` is the aggregator's. Until that is current, early replies would compete
+        with the critical traffic of other servers on the site links.
+        """
+        current, gatherings = self._open, self._take_changed_gatherings(now)
+        if any(gathering.step < self.version for gathering in gatherings):
+            self._remove_settled_steps()
+            gatherings = list(current.inbox.gatherings.values())
+        current.inbox.is_flush |= self._exact_version == self.version + 1
+        for gathering in gatherings if gatherings and self._is_step_due() else ():
+            if gathering.inbox is current.inbox and not gathering.is_closed:
+                is_early = gathering.bucket == PRIVATE and self._rows.unmarked_step == self.version
+                if not is_early and self._try_close(gathering, now):
+                    self._sum_bucket(gathering)
+        if not current.inbox.open_count and self._apply_held_updates():
+            self._complete_step(now)
+        self._norms.report_unclipped_steps(self.version)
+        self._send_states()
+        if self._has_reads:
+            self._has_reads = False
+            self._rows.send_final_replies()
+        elif received_version >= self.published_version and self._rows.send_early_reply():
+            return now
+        else:
+            return now if self._inbox.changed else self._scan_time
+        return now
+
+    def _is_step_due(self) -> bool:
+        roster, step = self.roster, self.version
+        if roster.get_due_clients(step) or self._open.inbox.has_closed_bucket:
+            return True
+        if step < max(self._requested_stop_step, roster.get_empty_stop_step()):
+            return True
+        is_last = step >= (self._context.config.job.step_count or math.inf)
+        if is_last or roster.has_members_from(step) or not self.lacks_batches:
+            return False
+        self._open.inbox.is_flush = True  # One more step applies the late gradients.
+        return True
+
+    def _sum_bucket(self, gathering: Gathering) -> None:
+        current, bucket, description = (
+            self._open,
+            gathering.bucket,
+            gathering.combine_descriptions(),
+        )
+        if description.hyperparameters not in (b"", self._hyperparameters):
+            self._hyperparameters = description.hyperparameters
+            self._updater.set_hyperparameters(msgspec.msgpack.decode(self._hyperparameters))
+        current.norm_limit = current.norm_limit or description.norm_limit
+        current.segments.update(description.segments)
+        is_tile = bucket in self._tile_plans
+        rows = Rows(self._tile_plans[bucket]) if is_tile else current.table_rows
+        for part in self._take_parts(gathering):
+            part.add_to(rows)
+        for late in self._inbox.list_earlier_gatherings(gathering):
+            self._add_late_parts(rows, self._take_parts(late), self.version - late.step)
+        if is_tile:
+            self._add_estimate(rows, gathering, description)
+            self._submit_rows(bucket, rows, rows.list_positions())
+            return
+        plan = self._plans[self.version]
+        positions, self._rows.unmarked_step = rows.list_positions(), self.version + 1
+        if bucket == SHARED:
+            self._inbox.changed[current.inbox.gatherings[PRIVATE]] = None
+            is_splittable = self._updater.is_splittable
+            if not (
+                is_splittable[1:].all()
+                or is_splittable[plan.groups[plan.is_private[: plan.count]]].all()
+            ):
+                return  # A table has gained momentum since its rows were marked.
+            positions = positions[~plan.is_private[positions]]
+            rows.is_set[positions] = False
+        self._submit_rows(bucket, rows, positions)
+
+    def _add_late_parts(self, rows: Rows, parts: list[Part], age: int) -> None:
+        """A gradient of a clipped step stays clipped; see `ClippingHistory`."""
+        history, scale = self._clipping, 1.0
+        if self._open.norm_limit:
+            scale = float(history.compute_factors()[age])
+        elif parts and (norm_limit := history.norm_limits[age - 1]):
+            late_rows, scale = Rows(rows.plan), history.scales[age - 1]
+            for part in parts:
+                part.add_to(late_rows, scale)
+            values = late_rows.gather_rows(late_rows.list_positions())
+            norm = clipping.compute_norm(
+                [clipping.sum_powers([values[None]], norm_limit[1])], norm_limit[1]
+            )
+            scale *= compute_clipping_scale(
+                norm_limit[0], norm / self._context.config.cluster.worker_count
+            )
+        for part in parts:
+            part.add_to(rows, scale)
+
+    def _add_estimate(self, rows: Rows, gathering: Gathering, description: Description) -> None:
+        """Stand in for late workers until the next step (journal/late-estimate.md)."""
+        if correction := self._corrections.pop(gathering.bucket, None):
+            rows.add_rows(*correction)
+        if not gathering.outstanding or description.norm_limit:
+            return
+        due_workers = self.roster.get_due_workers(gathering.step)
+        present_count = (due_workers & gathering.get_contributors()).bit_count()
+        late_count = sum(
+            item.absent_workers for item in self._rule.measure_sites(gathering)
+        ).bit_count()
+        late_count = min(late_count, int(MAX_ESTIMATED_FRACTION * due_workers.bit_count()))
+        if 0 < late_count < present_count:
+            ratio, positions = late_count / present_count, rows.list_positions()
+            self._open.estimate_ratio = max(self._open.estimate_ratio, ratio)
+            estimate = np.float32(ratio) * rows.gather_rows(positions)
+            rows.add_rows(positions, estimate)
+            self._corrections[gathering.bucket] = positions, -estimate
+
+    def _submit_rows(self, bucket: int, rows: Rows, positions: Ids) -> None:
+        current = self._open
+        is_clipped = limits_magnitude(current.norm_limit)
+        updates = self._updater.average_rows(self.version, rows, positions, is_clipped)
+        if current.norm_limit:
+            current.held_updates[bucket] = updates
+        else:
+            self._apply_bucket(bucket, updates, 1.0)
+
+    def _apply_bucket(self, bucket: int, updates: list[Update], scale: float) -> None:
+        step = self.version
+        if bucket not in self._tile_plans:
+            self._updater.sample_rows(
+                updates, self._open.segments, self._rows.shared_version == step
+            )
+            self._rows.is_exact = self._open.inbox.is_flush
+        self._updater.apply_updates(step, updates, scale)
+        if bucket in self._tile_plans:
+            self._tile_versions[bucket] = step + 1
+            # A version that may be the last is exact, because scripts keep it.
+            self._publish_tile(bucket, is_exact=self._open.inbox.is_flush)
+            return
+        if self._rows.shared_version == step:
+            self._updater.end_shared_rows(step, sorted(self._open.segments))
+        self._rows.remove_changed_rows(step, updates)
+        self._rows.shared_version, self._rows.version = step + 1, step + (bucket == PRIVATE)
+        self._rows.send_final_replies()
+
+    def _apply_held_updates(self) -> bool:
+        """Return False while the norm of a clipped step is unknown."""
+        current, scale = self._open, 1.0
+        if current.norm_limit:
+            max_norm, norm_type = current.norm_limit
+            if not current.has_reported_norm:
+                current.has_reported_norm = True
+                updates = (item for items in current.held_updates.values() for item in items)
+                total = clipping.sum_powers((item.gradient for item in updates), norm_type)
+                self._norms.report_total(self.version, total)
+            if (norm := self._norms.take_norm(self.version, norm_type)) is None:
+                return False
+            scale, self._averaged_norm = (
+                compute_clipping_scale(max_norm, norm),
+                (self.version, norm),
+            )
+            if 0 in self._states:
+                self._context.events.emit(
+                    MetricsLogged(self.version, "training", {NORM_METRIC_NAME: norm})
+                )
+            for bucket in sorted(current.held_updates):
+                self._apply_bucket(bucket, current.held_updates.pop(bucket), scale)
+        bound = self._context.config.sync.staleness_bound
+        self._clipping.record_step(scale, bound, current.norm_limit)
+        return True
+
+    def _complete_step(self, now: float) -> None:
+        self._log_step(self._open.inbox, now, self._open.estimate_ratio)
+        self.version += 1
+        self._updater.end_step()
+        self._rows.version = self._rows.shared_version = self.version
+        self._open = self._create_open_step()
+        self._remove_settled_steps()
+        self._prune_plans(self.version)
+        self._inbox.changed |= dict.fromkeys(self._open.inbox.gatherings.values())
+        self._serve_snapshot_request()
+
+    def _remove_settled_steps(self) -> None:
+        steps = self._inbox.steps
+        for step in [key for key in steps if key < self.version]:
+            for gathering in (
+                steps[step].gatherings.values() if steps[step].unfinished_count else ()
+            ):
+                self._inbox.finish_gathering(gathering)
+            if not steps[step].unfinished_count:
+                del steps[step]
+        previous, self._settled_step = self._settled_step, self._get_settled_step()
+        stop_steps = (member.stop_step for member in self.roster.iterate_members())
+        self._has_state_changed |= any(
+            step is not None and previous < step <= self._settled_step for step in stop_steps
+        )

@@ -1,0 +1,143 @@
+"""Averages summed rows, and applies them to the shards of one server."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from ltps.exchange.compact.row_precision import RowPrecision
+from ltps.exchange.compact.stripes import Stripes
+from ltps.exchange.context import Context
+from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows, split_by_label
+from ltps.logs.exchange_events import GradientDiscarded
+from ltps.tensors.codec import find_finite_rows
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.model import Hyperparameters
+from ltps.tensors.shard_state import ShardState, can_split_step
+
+MAX_LOGGED_ROW_COUNT = 128
+
+
+@dataclass(slots=True)
+class Update:
+    """The averaged gradient of some rows of one segment on one shard."""
+
+    shard: int
+    segment: int
+    ids: Ids
+    gradient: Values
+
+
+class Updater:
+    def __init__(self, context: Context, states: dict[int, ShardState]) -> None:
+        self._context = context
+        self._states = states
+        self._begun_segments: set[tuple[int, int]] = set()
+        """With their shards: the tables whose optimizer step an earlier bucket has begun."""
+        self._precision: RowPrecision | None = None
+        if context.is_compact:
+            stripes = Stripes(context.layout)
+            self._first_stripes = [item.start for item in stripes.by_segment]
+            self._precision = RowPrecision(stripes, states[min(states)])
+        self.set_hyperparameters([group.options for group in context.layout.model.groups])
+
+    def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
+        layout, self._hyperparameters = self._context.layout, hyperparameters
+        self.is_splittable: Mask = np.array(
+            [
+                False,
+                *(
+                    can_split_step(layout, i, hyperparameters)
+                    for i in layout.table_segments.values()
+                ),
+            ]
+        )
+        """By segment: whether it is a table whose rows change only by their own gradients."""
+
+    def split_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[int, int, Ids]]:
+        """Yield each shard and segment that has one of `positions`, with its positions."""
+        parts: Iterable[tuple[int, Ids]] = [(next(iter(self._states)), positions)]
+        if len(self._states) > 1:
+            shards = self._context.layout.locate_rows(plan.groups[positions], plan.ids[positions])
+            parts = split_by_label(positions, shards)
+        for shard, shard_positions in parts:
+            for segment, part in plan.split_segments(shard_positions):
+                yield shard, segment, part
+
+    def read_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[Ids, Values]]:
+        """Yield parts of `positions`, each with the matrix of its current values."""
+        for shard, segment, part in self.split_rows(plan, positions):
+            yield part, self._states[shard].read_rows(segment, plan.ids[part])
+
+    def average_rows(self, step: int, rows: Rows, positions: Ids, is_clipped: bool) -> list[Update]:
+        """Omit the rows that are not finite, and log them."""
+        updates, divisor = [], np.float32(self._context.config.cluster.worker_count)
+        for shard, segment, part in self.split_rows(rows.plan, positions):
+            ids, gradient = rows.plan.ids[part], rows.gather_rows(part).reshape(len(part), -1)
+            gradient /= divisor
+            if not (is_finite := find_finite_rows(gradient, is_clipped)).all():
+                self._log_discarded_rows(step, shard, segment, ids[~is_finite])
+                ids, gradient = ids[is_finite], gradient[is_finite]
+            updates.append(Update(shard, segment, ids, gradient))
+        return updates
+
+    def _log_discarded_rows(self, step: int, shard: int, segment: int, ids: Ids) -> None:
+        context = self._context
+        event = GradientDiscarded(
+            context.generation, shard, step, "non_finite", len(ids), {}, False
+        )
+        name = context.layout.segments[segment].name
+        if segment != DENSE_SEGMENT and len(ids) <= MAX_LOGGED_ROW_COUNT:
+            event.rows[name] = sorted(ids.tolist())
+        elif segment != DENSE_SEGMENT:
+            event.omitted_row_counts[name] = len(ids)
+        context.events.emit(event)
+
+    def sample_rows(self, updates: list[Update], segments: set[int], is_first: bool) -> None:
+        """Call this before applying table rows. The first shard stands for the others."""
+        if self._precision:
+            no_rows, shard = (np.empty(0, np.int64), NO_VALUES), min(self._states)
+            rows = {
+                item.segment: (item.ids, item.gradient) for item in updates if item.shard == shard
+            }
+            self._precision.sample_rows(dict.fromkeys(segments, no_rows) | rows, is_first)
+
+    def get_max_errors(self, is_exact: bool) -> Values | None:
+        """Return, by segment, the error that a row may have; None for fp32."""
+        if self._precision is None:
+            return None
+        return np.minimum.reduceat(self._precision.get_max_errors(is_exact), self._first_stripes)
+
+    def apply_updates(self, step: int, updates: list[Update], scale: float = 1.0) -> None:
+        for update in updates:
+            if scale < 1:
+                update.gradient *= np.float32(scale)
+            key = update.shard, update.segment
+            is_continuation = update.segment != DENSE_SEGMENT and key in self._begun_segments
+            self._begun_segments.add(key)
+            self._states[update.shard].apply_rows(
+                update.segment,
+                update.ids,
+                update.gradient,
+                self._hyperparameters,
+                step,
+                is_continuation,
+            )
+
+    def end_shared_rows(self, step: int, segments: Iterable[int]) -> None:
+        """Run the optimizer step of the `segments` that have no rows here, and expire rows."""
+        widths, no_ids = self._context.topology.widths, np.empty(0, np.int64)
+        updates = [
+            Update(shard, segment, no_ids, np.empty((0, widths[segment]), np.float32))
+            for shard in self._states
+            for segment in segments
+            if (shard, segment) not in self._begun_segments
+        ]
+        self.apply_updates(step, updates)
+        for state in self._states.values():
+            state.end_step(step)
+
+    def end_step(self) -> None:
+        self._begun_segments.clear()
+        if self._precision:
+            self._precision.measure_updates()

@@ -1,0 +1,1 @@
+"""The positions of a step's rows, and values by position."""

@@ -1,1 +1,0 @@
-"""Parameters: from a shard to the workers."""

@@ -1,1 +1,0 @@
-"""Gradients: from a worker to the close of a step."""

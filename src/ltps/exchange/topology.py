@@ -1,0 +1,76 @@
+"""The route of each row, and the division of the dense parameters into tiles.
+
+The shards of a site divide all slots among their servers, so a row has one *aggregator* in each
+site. Only that server needs to know the row's *owner*. Servers are numbered by their lowest shard.
+"""
+
+import functools
+
+import numpy as np
+
+from ltps.config.schema import JobConfig
+from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
+from ltps.link.interfaces import Peer
+from ltps.tensors.dense_tiles import list_dense_tiles
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
+from ltps.tensors.slots import SLOT_COUNT
+
+
+class Topology:
+    def __init__(self, config: JobConfig, layout: Layout, shard_servers: list[Peer]) -> None:
+        self.layout = layout
+        self._config = config
+        self._shard_sites = [server.site for server in shard_servers]
+        self.servers = list(dict.fromkeys(shard_servers))
+        self.numbers = {server.peer_id: number for number, server in enumerate(self.servers)}
+        self._shard_numbers = np.array([self.numbers[item.peer_id] for item in shard_servers])
+        self.widths = np.array([segment.row_width for segment in layout.segments])
+        self.tiles = dict(enumerate(list_dense_tiles(layout), FIRST_TILE))
+        """The dense rows of each bucket. There is at least one, since it carries the version."""
+        self.has_tables = len(layout.segments) > 1
+        self.buckets = [SHARED, *self.tiles, PRIVATE] if self.has_tables else list(self.tiles)
+        self._slot_maps: dict[str, Ids] = {}
+
+    def get_slot_map(self, site: str) -> Ids:
+        """Return, by slot, the number of the aggregator that the workers of `site` use."""
+        if site not in self._slot_maps:
+            shards = np.flatnonzero([other == site for other in self._shard_sites])
+            if len(shards) and self._config.sync.aggregation:
+                slot_shards = shards[np.arange(SLOT_COUNT) * len(shards) // SLOT_COUNT]
+            else:
+                slot_shards = self.layout.default_shards
+            self._slot_maps[site] = self._shard_numbers[slot_shards]
+        return self._slot_maps[site]
+
+    def locate_aggregators(self, site: str, segments: Ids | int, ids: Ids) -> Ids:
+        return self.get_slot_map(site).take(self.layout.compute_slots(segments, ids))
+
+    def locate_owners(self, segments: Ids | int, ids: Ids) -> Ids:
+        return self._shard_numbers.take(self.layout.locate_rows(segments, ids))
+
+    def list_aggregators(self, site: str) -> list[int]:
+        return np.bincount(self.get_slot_map(site)).nonzero()[0].tolist()
+
+    def list_sites(self, aggregator: int) -> list[str]:
+        """Return the sites whose workers use `aggregator`."""
+        return [
+            site for site in self._config.cluster.sites if aggregator in self.get_slot_map(site)
+        ]
+
+    @functools.cached_property
+    def connections(self) -> list[tuple[int, int]]:
+        """Each aggregator and owner that have a slot in common."""
+        count, owners = len(self.servers), self._shard_numbers[self.layout.default_shards]
+        pairs = [self.get_slot_map(site) * count + owners for site in self._config.cluster.sites]
+        return [divmod(pair, count) for pair in np.unique(pairs).tolist()]
+
+    def list_tile_rows(self, bucket: int, site: str, aggregator: int) -> Ids:
+        """Return the rows of a tile that the workers of `site` exchange with `aggregator`."""
+        ids = np.arange(self.tiles[bucket].start, self.tiles[bucket].stop)
+        return ids[self.locate_aggregators(site, DENSE_SEGMENT, ids) == aggregator]
+
+    def list_aggregated_rows(self, bucket: int, aggregator: int) -> Ids:
+        """Return the rows of a tile that pass `aggregator`, for any site."""
+        sites = self._config.cluster.sites
+        parts = [self.list_tile_rows(bucket, site, aggregator) for site in sites]
+        return np.unique(np.concatenate(parts))

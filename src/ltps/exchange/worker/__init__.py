@@ -1,0 +1,1 @@
+"""Turns a script's gradients into buckets, and replies into its parameters."""

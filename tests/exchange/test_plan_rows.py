@@ -1,0 +1,64 @@
+import math
+
+import numpy as np
+import pytest
+
+from ltps.exchange.owner import clipping
+from ltps.exchange.plans.plan import Plan, Rows
+from ltps.exchange.wire import payloads
+from ltps.flow.interfaces import PartialPayload
+
+WIDTHS = np.array([64, 3, 70])
+
+
+def test_rows_of_several_widths_keep_their_sums_while_the_plan_grows():
+    generator, plan = np.random.default_rng(0), Plan(WIDTHS)
+    rows, expected = Rows(plan), {}
+    for _ in range(20):
+        segment, ids = generator.integers(3), generator.choice(300, 40, replace=False) << 40
+        values = generator.standard_normal((40, WIDTHS[segment]), np.float32)
+        is_selected = generator.random(40) < 0.8
+        rows.add_rows(plan.insert_rows(int(segment), ids), values.ravel(), is_selected)
+        for row_id, row in zip(ids[is_selected], values[is_selected], strict=True):
+            expected[segment, row_id] = expected.get((segment, row_id), 0) + row
+
+    positions = rows.list_positions()
+    keys = list(zip(plan.groups[positions], plan.ids[positions], strict=True))
+    assert sorted(keys) == sorted(expected)
+    assert np.array_equal(rows.gather_rows(positions), np.concatenate([expected[k] for k in keys]))
+
+
+@pytest.mark.parametrize("ids", [[], [0], [255, 256], [2**32], [-1, 5], [-(2**63), 2**63 - 1]])
+def test_keys_keep_any_id(ids):
+    ids = np.array(ids, np.int64)
+    segments = np.arange(len(ids)) * 300
+    actual_segments, actual_ids = payloads.Keys.from_arrays(segments, ids).decode_arrays()
+    assert (actual_segments.tolist(), actual_ids.tolist()) == (segments.tolist(), ids.tolist())
+
+
+def test_a_row_counts_as_received_only_if_all_its_bytes_are():
+    generator, chunk_size, header_size = np.random.default_rng(0), 200, 48
+    widths = WIDTHS[generator.integers(3, size=100)]
+    size = header_size + 4 * widths.sum()
+    is_received = generator.random(-(-size // chunk_size)) < 0.8
+    partial = PartialPayload(np.zeros(size, np.uint8), chunk_size, is_received)
+
+    has_byte = is_received.repeat(chunk_size)[header_size:size]
+    expected = [row.all() for row in np.split(has_byte, 4 * widths.cumsum()[:-1])]
+    assert 0 < sum(expected) < len(expected)
+    assert payloads.find_received_rows(partial, header_size, 4 * widths).tolist() == expected
+
+
+@pytest.mark.parametrize("norm_type", [0.5, 1, 2, 3, math.inf])
+@pytest.mark.parametrize("scale", [0, 1e-30, 1, 1e30])
+def test_norm_does_not_depend_on_the_placement_or_order_of_rows(norm_type, scale):
+    generator = np.random.default_rng(0)
+    matrix = (generator.standard_cauchy((999, 16)) * scale).astype(np.float32)
+    norms = set()
+    for owner_count in 1, 3, 64:
+        parts = np.array_split(generator.permutation(matrix), owner_count)
+        totals = [clipping.sum_powers([part], norm_type) for part in parts]
+        norms.add(clipping.compute_norm(totals, norm_type))
+
+    expected = np.linalg.norm(matrix.ravel().astype(np.float64), norm_type)
+    assert list(norms) == [pytest.approx(expected, rel=1e-7, abs=0)]
