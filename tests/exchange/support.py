@@ -1,12 +1,13 @@
+"""A context of the exchange without I/O."""
+
 from pathlib import Path
-from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
-from ltps.exchange.wire.chunks import NO_SCALES, add_values, read_keys
 
-from ltps.config.schema import ClusterSection, JobConfig, JobSection
+from ltps.config.schema import JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.context import DataContext
+from ltps.exchange.context import Context
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec
@@ -14,31 +15,25 @@ from ltps.tensors.model import ModelSpec, ParameterSpec
 GENERATION = 70_000
 
 
-def create_context(
-    row_count=5000, width=8, dense_row_count=0, shard_count=1, chunk_size=1400, table_group=None
-):
-    """Return a context without I/O for a model with one table."""
+def create_peer(role, index):
+    return Peer(f"{role}{index}".encode().ljust(16), ("127.0.0.1", 1), role, index, "main")
+
+
+def create_context(row_count=5000, width=8, dense_row_count=0, table_group=None):
+    """Return a worker's context for a model with one table."""
     parameters = (
         ParameterSpec("tower", (dense_row_count, 64), None),
         ParameterSpec("table", (row_count, width), table_group and 0, is_table=True),
     )
-    cluster = ClusterSection(worker_count=1, shard_count=shard_count)
-    job, transport = JobSection(script=Path(__file__)), {"encoding": "compact"}
-    config = JobConfig(job=job, cluster=cluster, transport=transport)
-    peer = Peer(bytes(16), ("127.0.0.1", 1), "worker", 0, "main")
-    node_context = NodeContext(config, SimpleNamespace(), None, None, [], "main", "", 0)
-    assignment = Assignment(GENERATION, 0, chunk_size, [peer] * shard_count, [], frozenset(), [])
-    return DataContext(
-        node_context,
-        peer,
-        assignment,
-        Layout(ModelSpec(parameters, (table_group,) if table_group else ()), shard_count),
+    config = JobConfig(
+        job=JobSection(script=Path(__file__)),
+        cluster={"worker_count": 1, "shard_count": 1},
+        transport={"encoding": "compact"},
     )
-
-
-def decode_chunks(context, chunks):
-    """Return the stripes, ids and values of the blocks."""
-    stripes, ids = read_keys(chunks.payloads, context.stripes.widths, 0)
-    values = np.zeros((len(ids), 64), np.float32)
-    add_values(chunks.payloads, context.stripes.widths, 0, NO_SCALES, values, np.arange(len(ids)))
-    return stripes, ids, values
+    flows = Mock(allocate_payload=lambda peer_id, size: np.empty(size, np.uint8))
+    node_context = NodeContext(config, Mock(), None, Mock(), [], "main", "", 0, flows=flows)
+    assignment = Assignment(
+        GENERATION, 0, 1400, [create_peer("server", 0)], [], frozenset(), ["main"]
+    )
+    model = ModelSpec(parameters, (table_group,) if table_group else ())
+    return Context(node_context, create_peer("worker", 0), assignment, Layout(model, 1))
