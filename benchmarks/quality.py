@@ -35,7 +35,7 @@ class Scenario(NamedTuple):
 
 # With long timeouts, the results do not depend on the speed or the load of the machine.
 _COMMON = (f"job.step_count={STEP_COUNT}", *LONG_TIMEOUT_SETTINGS)
-_EXACT = ("sync.staleness_bound=0", "transport.encoding=fp32", "sync.loss_limit=0")
+_EXACT = ("sync.staleness_bound=0", "sync.loss_limit=0")
 _UNIFORM_LOSS = "{drop = 0.1}"
 CALIBRATION_SCENARIOS = {
     "lossless": Scenario(overrides=_EXACT),

@@ -38,7 +38,7 @@ CONDITIONS = {
 }
 
 VARIANTS = {
-    "fp32": ("transport.encoding=fp32",),
+    "compact": ("transport.encoding=compact",),
     "direct": ("sync.aggregation=false",),
     "no-parity": ("transport.error_correction=false",),
     "no-private-rows": ("sync.prefetch_depth=1",),

@@ -18,6 +18,7 @@ from ltps.checkpoint.evaluated_checkpoint import (
 )
 from ltps.checkpoint.format import CheckpointError
 from ltps.config.loading import ConfigError
+from ltps.config.removed_keys import drop_removed_keys
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME, load_script_config
 from ltps.logs.base import Event
@@ -56,7 +57,8 @@ def _open_given_checkpoint() -> Checkpoint:
     except SafetensorError as error:
         raise ConfigError(f"LTPS_CHECKPOINT: {path} is no safetensors file: {error}") from None
     if record_path.exists():
-        config = JobConfig.model_validate(json.loads(record_path.read_bytes())["config"])
+        document = json.loads(record_path.read_bytes())["config"]
+        config = JobConfig.model_validate(drop_removed_keys(document))
     else:
         config = load_script_config("evaluation_script")
     return Checkpoint(step, path, config, _MetricPrinter())

@@ -12,6 +12,7 @@ def test_reference_job_meets_its_deadline_at_10_percent_loss(jobs):
     `full` misses its deadline far more often, but does not fit on one machine.
     """
     overrides = {"job.step_count": 40, "transport.site_rate_mbit": 200}
+    overrides["transport.encoding"] = "compact"
     job = jobs.run_job("reference", overrides=overrides, faults=[{"drop": 0.1}])
     assert job.get_report()["deadline_miss_count"] == 0
 

@@ -111,9 +111,6 @@ class SyncSection(Section):
     step_deadline_ms: float | None = Field(default=None, gt=0)
     loss_limit: float = Field(default=0.125, ge=0, le=1)
     prefetch_depth: int = Field(default=2, ge=0, le=4)
-    current_row_threshold: float = Field(default=0, ge=0, le=1)
-    """Above 0, fewer rows are critical traffic. It is off because stale rows can break promise 6;
-    set it only after comparing the model. See journal/current-reads.md."""
     aggregation: bool = True
 
 

@@ -3,11 +3,13 @@
 import contextlib
 import os
 from pathlib import Path
+from typing import Annotated
 
-from pydantic import BaseModel, Field
+from pydantic import BaseModel, BeforeValidator, Field
 
 from ltps.analysis.summary_file import replace_file
 from ltps.config.loading import ConfigError
+from ltps.config.removed_keys import drop_removed_keys
 from ltps.config.schema import JobConfig
 from ltps.config.script_config import LAUNCH_RECORD_NAME
 from ltps.launcher.addresses import find_source_host, get_bind_error
@@ -19,7 +21,7 @@ LOCAL_SECRET_NAME = "launch.secret"
 
 
 class LaunchRecord(BaseModel):
-    config: JobConfig
+    config: Annotated[JobConfig, BeforeValidator(drop_removed_keys)]
     coordinator_addresses: list[Address]
     host: str
     site: str

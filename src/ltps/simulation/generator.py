@@ -166,7 +166,6 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.step_deadline_ms": rng.choice([None, 300, 300, 600]),
         "sync.loss_limit": rng.choice([0, 0.125, 0.125, 0.125, 0.35, 0.6, 1]),
         "sync.prefetch_depth": rng.choice([0, 1, 2, 2, 2, 4]),
-        "sync.current_row_threshold": 0.6 * (job_seed % 7 == 0),
         "sync.aggregation": rng.random() < 0.7,
         "transport.encoding": rng.choice(["fp32", "compact", "compact"]),
         "transport.error_correction": job_seed % 5 < 3,

@@ -216,9 +216,7 @@ class Oracle:
             return
         self.counts["pulled_rows"] += len(rows)
         tolerance = EXACT_TOLERANCE if segment == DENSE_SEGMENT else self._row_tolerance
-        step, sync = start.step, self._config.sync
-        if segment != DENSE_SEGMENT and sync.current_row_threshold and sync.staleness_bound:
-            step = max(step - 1, 0)
+        step = start.step
         if stale_rows := history.find_stale_rows(rows, values, step, tolerance):
             self._report_violation(
                 f"{worker.name} computed step {start.step} of generation {start.generation} with "
