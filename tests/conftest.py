@@ -18,7 +18,7 @@ from tests.support.ordering import order_tests  # noqa: E402
 # Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
 hypothesis.settings.load_profile("ci")
 
-pytest_plugins = ["tests.support.live_logs", "tests.support.quick_tests"]
+pytest_plugins = ["tests.support.encodings", "tests.support.live_logs", "tests.support.quick_tests"]
 
 
 @pytest.hookimpl(tryfirst=True)

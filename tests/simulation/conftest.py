@@ -11,3 +11,8 @@ def undetected_relay_loss(monkeypatch):
     monkeypatch.setattr(LostRelayDetector, "record_workers", lambda *arguments: None)
     monkeypatch.setattr(PartialBatchDetector, "handle_report", lambda *arguments: None)
     monkeypatch.setattr(CounterOracle, "check_partial_batches", lambda *arguments: None)
+
+
+@pytest.fixture(autouse=True)
+def use_each_encoding(simulated_encoding):
+    pass

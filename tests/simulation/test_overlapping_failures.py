@@ -5,7 +5,6 @@ import functools
 
 import msgspec
 import pytest
-from ltps.exchange.client_table import ClientTable
 
 from ltps.analysis.verification.verifier import verify_records
 from ltps.control.messages import AssignmentChanged, EndJob, UnreadCountChanged
@@ -400,7 +399,7 @@ def create_loss_after_rerouting(delay_s):
 @pytest.mark.usefixtures("undetected_relay_loss")
 def test_successor_does_not_repeat_a_step_that_a_retired_aggregator_passed_on(monkeypatch, delay_s):
     run_to_end(create_loss_after_rerouting(delay_s))
-    monkeypatch.setattr(ClientTable, "record_accepted_steps", lambda self: None)
+    monkeypatch.setattr(Membership, "record_accepted_steps", lambda self: None)
     violations = create_loss_after_rerouting(delay_s).run().violations
     assert any("has weight 2" in item for item in violations)
 

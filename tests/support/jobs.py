@@ -32,11 +32,7 @@ TIMEOUT_S = 300.0
 LTPS_COMMAND = (sys.executable, "-m", "ltps")
 PRIORITY_PREFIX = ("nice", "-n", "-20")
 """For a job whose test assumes that processes get a CPU when they need one, as promise 3 does."""
-DEFAULT_SETTINGS = {
-    "cluster.worker_count": 2,
-    "cluster.shard_count": 2,
-    "transport.encoding": "compact",
-}
+DEFAULT_SETTINGS = {"cluster.worker_count": 2, "cluster.shard_count": 2}
 """A setting of None omits the key from the job file, which selects the default of ltps."""
 
 

@@ -8,6 +8,7 @@ from typing import Any
 from ltps.config.schema import JobConfig
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.scenario import (
+    COMPACT_SETTINGS,
     DATA_LOSS_KINDS,
     Fault,
     FaultKind,
@@ -167,7 +168,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.loss_limit": rng.choice([0, 0.125, 0.125, 0.125, 0.35, 0.6, 1]),
         "sync.prefetch_depth": rng.choice([0, 1, 2, 2, 2, 4]),
         "sync.aggregation": rng.random() < 0.7,
-        "transport.encoding": rng.choice(["fp32", "compact", "compact"]),
+        **rng.choice([{}, {}, COMPACT_SETTINGS]),
         "transport.error_correction": job_seed % 5 < 3,
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
         "transport.site_rate_mbit": max(rng.choice([0, 0, 0, 50]), 1000 * (rng.random() > 0.9))

@@ -6,12 +6,10 @@ Steps are short, so that a gap in the wait for readers lets many of them pass.
 import random
 
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation.scenario import Fault, FaultKind, Scenario, create_config
+from ltps.simulation.scenario import COMPACT_SETTINGS, Fault, FaultKind, Scenario, create_config
 from ltps.simulation.workload import WorkloadOptions
 
 PHASE_EVENTS = "node_lost", "node_joined", "readers_changed"
-FIRST_FP32_SEED = 10_000_000
-"""Lower seeds keep the scenarios that tests and the journal name."""
 
 
 def _generate_restart(rng: random.Random, worker_count: int) -> list[Fault]:
@@ -58,7 +56,7 @@ def generate_restart_scenario(seed: int, has_relays: bool = False) -> Scenario:
         "sync.staleness_bound": rng.choice([0, 1, 2, 4]),
         "sync.loss_limit": rng.choice([0.125, 0.125, 0.35]),
         "transport.host_relay": has_relays,
-        "transport.encoding": "fp32" if seed >= FIRST_FP32_SEED and seed % 2 else "compact",
+        **({} if seed % 4 else COMPACT_SETTINGS),
         "checkpoint.interval_s": 1,
     }
     return Scenario(

@@ -43,10 +43,10 @@ DEFAULT_SETTINGS = {
     "cluster.failure_timeout_s": 1.0,
     "cluster.stall_timeout_s": 60.0,
     "sync.step_deadline_ms": 300,
-    "transport.encoding": "compact",
     "transport.mtu": 1500,
     "checkpoint.interval_s": 0.5,
 }
+COMPACT_SETTINGS = {"transport.encoding": "compact"}
 
 
 def create_config(settings: dict[str, Any] | None = None) -> JobConfig:
