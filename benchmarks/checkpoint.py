@@ -27,12 +27,11 @@ from ltps.checkpoint.format import (
     SlotSelection,
     get_shard_part_name,
 )
+from ltps.checkpoint.part_placement import list_placements, select_source_slots
 from ltps.checkpoint.part_slices import open_slice
 from ltps.checkpoint.parts import (
     encode_shard_part,
     encode_workers_part,
-    get_source_shards,
-    list_default_placements,
     load_shard_part,
 )
 from ltps.checkpoint.replication import RANGE_SIZE, PartRangeRequest
@@ -71,12 +70,12 @@ def write_snapshot(store: CheckpointStore, snapshot: ShardSnapshot) -> tuple[str
 
 def restore_shard(store: CheckpointStore, manifest: Manifest, shard_count: int) -> None:
     state = ShardState(Layout(manifest.model, shard_count), shard_count // 2)
-    slots = state.layout.get_default_slots(state.shard)
-    for source in get_source_shards(manifest.shard_count, manifest.placements, slots):
+    sources = select_source_slots(state.layout, ["main"], manifest.placements or [], state.shard)
+    for source, bounds in sources.items():
         info = manifest.parts[part := get_shard_part_name(source)]
         pieces = store.read_part(CHECKPOINT_ID, part, info)
         if shard_count != manifest.shard_count:
-            selection = SlotSelection(info, slots.start, slots.stop)
+            selection = SlotSelection(info, bounds)
             pieces = open_slice(store, CHECKPOINT_ID, part, selection).iterate_pieces()
         load_shard_part([state], source, manifest.shard_count, pieces)
 
@@ -139,7 +138,7 @@ def measure_checkpoint(layout: Layout, store: CheckpointStore) -> None:
         1,
         parts,
         {},
-        placements=list_default_placements(layout, ["main"]),
+        placements=list_placements(layout, ["main"]),
     )
     store.write_manifest(manifest, CHECKPOINT_ID.generation)
     run_case("restore", lambda: restore_shard(store, manifest, shard_count))

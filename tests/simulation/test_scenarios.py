@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 
 from ltps.checkpoint.format import CheckpointId, Manifest, get_part_names
-from ltps.checkpoint.parts import encode_shard_part, encode_workers_part, list_default_placements
+from ltps.checkpoint.part_placement import list_placements
+from ltps.checkpoint.parts import encode_shard_part, encode_workers_part
 from ltps.checkpoint.store import CheckpointStore
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
@@ -53,7 +54,7 @@ def write_checkpoint(simulation, step):
             cluster.worker_count,
             parts,
             {},
-            placements=list_default_placements(workload.layout, cluster.sites),
+            placements=list_placements(workload.layout, cluster.sites),
         )
         store.write_manifest(manifest, generation=1)
 

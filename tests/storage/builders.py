@@ -11,15 +11,13 @@ from ltps.checkpoint.format import (
     CheckpointId,
     Manifest,
     PartDigest,
-    PartPlacement,
     get_shard_part_name,
 )
+from ltps.checkpoint.part_placement import find_saved_homes, list_placements, select_source_slots
 from ltps.checkpoint.part_slices import PartSlice
 from ltps.checkpoint.parts import (
     encode_shard_part,
     encode_workers_part,
-    get_source_shards,
-    list_default_placements,
     load_shard_part,
 )
 from ltps.checkpoint.store import CheckpointStore
@@ -127,33 +125,28 @@ def encode_state(state) -> bytes:
     return b"".join(encode_shard_part(state.take_snapshot()))
 
 
-def list_placements(states) -> list[PartPlacement]:
-    return list_default_placements(states[0].layout, SITES)
-
-
-def open_part_slice(part: bytes, slots: range, info=None) -> PartSlice:
+def open_part_slice(part: bytes, bounds, info=None) -> PartSlice:
     info = info or PartDigest([part]).get_info()
-    return PartSlice(lambda offset, length: part[offset : offset + length], info, slots)
+    return PartSlice(lambda offset, length: part[offset : offset + length], info, bounds)
 
 
-def restore_states(sources, shard_count, piece_size=1000, placements=None):
-    """Return shards with their default rows, which each takes from slices of the parts."""
+def restore_states(sources, shard_count, piece_size=1000, sites=("a",), model=None):
+    """Return shards that take their rows from slices of the parts of `sources`, saved in SITES."""
     parts = [encode_state(source) for source in sources]
-    layout = Layout(sources[0].layout.model, shard_count)
-    states = [ShardState(layout, shard) for shard in range(shard_count)]
+    layout = Layout(model or sources[0].layout.model, shard_count, min(len(sites), shard_count))
+    placements, row_count = list_placements(sources[0].layout, SITES), 0
+    states = [ShardState(layout, shard, has_default_rows=False) for shard in range(shard_count)]
     for state in states:
-        slots, row_count = layout.get_default_slots(state.shard), 0
-        for index in get_source_shards(len(parts), placements or list_placements(sources), slots):
-            part = open_part_slice(parts[index], slots)
+        for index, bounds in select_source_slots(layout, sites, placements, state.shard).items():
+            part = open_part_slice(parts[index], bounds)
             pieces = (part.read_range(i, piece_size) for i in range(0, part.size, piece_size))
-            row_count += load_shard_part([state], index, len(parts), pieces)
-        assert row_count == sum(rows.count for rows in state.default_rows)
+            homes = find_saved_homes(layout, sites, placements[index])
+            row_count += load_shard_part([state], index, len(parts), pieces, homes)
+    assert row_count == sum(segment.row_count for segment in layout.segments)
     return states
 
 
-def save_checkpoint(
-    directory: Path, states, step, buffers=b"", placements=None
-) -> list[CheckpointStore]:
+def save_checkpoint(directory: Path, states, step, buffers=b"") -> list[CheckpointStore]:
     """Write each part to two of `len(states)` stores, and the manifest to all of them."""
     stores = [
         CheckpointStore(LocalFileSystem(), directory / f"server-{index}", f"store-{index}")
@@ -167,7 +160,7 @@ def save_checkpoint(
         for store in (stores[index - 1], stores[index % len(stores)]):
             parts[part] = store.write_part(checkpoint_id, part, [content])
             replicas.setdefault(part, []).append(store.store_id)
-    model, placements = states[0].layout.model, placements or list_placements(states)
+    model, placements = states[0].layout.model, list_placements(states[0].layout, SITES)
     manifest = Manifest(
         checkpoint_id, model, len(states), 1, parts, replicas, placements=placements
     )

@@ -14,9 +14,9 @@ from ltps.tensors.initializers import InitialStateError, check_initial_state
 from tests.storage.builders import MODEL, create_states
 
 
-def start_warm(model=MODEL, shard_count=3, buffers=None, **job):
+def start_warm(model=MODEL, shard_count=3, buffers=None, sites=("a",), **job):
     """Return the states, the buffers and the start-up message, as the servers compute them."""
-    cluster = {"worker_count": 1, "shard_count": shard_count}
+    cluster = {"worker_count": 1, "shard_count": shard_count, "sites": sites}
     provider = WarmStartProvider(JobConfig(job={"script": "train.py", **job}, cluster=cluster))
     if error := provider.inspect_source(model).error:
         raise InitialStateError(error)
@@ -32,7 +32,7 @@ def start_warm(model=MODEL, shard_count=3, buffers=None, **job):
     worker_states = {0: WorkerState(0, safetensors.numpy.save(buffers or {}), b"")}
     worker_states, notices = merge_buffers(worker_states, b"".join(read_patch("workers")))
     message = notices[0].message
-    states = create_states(shard_count, model, is_warm_start=True)
+    states = create_states(shard_count, model, len(sites), is_warm_start=True)
     for state in states:
         load_shard_part([state], state.shard, shard_count, read_patch(f"shard-{state.shard}"))
         check_initial_state(state)

@@ -21,6 +21,8 @@ FAILURE_KEY = "ltps_failure"
 """In the metadata of an export that starts no other job."""
 
 T = TypeVar("T")
+SlotBounds = tuple[tuple[int, int], ...]
+"""By segment, the start and the stop of a range of slots."""
 
 
 class CheckpointError(Exception):
@@ -71,21 +73,29 @@ class PartDigest:
 
 
 class PartPlacement(msgspec.Struct, frozen=True, array_like=True):
-    """What the rows of a shard's part have in common."""
+    """Which rows a shard's part may have."""
 
     home: str
     """The name of their home's site."""
     slot_start: int
     slot_stop: int
-    """Their slots lie in this range. Other parts may have other rows of the same slots."""
+    """It has all rows of these slots, except in `movable_segments`."""
+    movable_segments: tuple[int, ...] = ()
+    home_slots: tuple[int, int] = (0, 0)
+    """It has any rows of `movable_segments` in this range; other homes have the rest."""
+
+    def list_slot_bounds(self, segment_count: int) -> SlotBounds:
+        bounds = [(self.slot_start, self.slot_stop)] * segment_count
+        for segment in self.movable_segments:
+            bounds[segment] = self.home_slots
+        return tuple(bounds)
 
 
 class SlotSelection(msgspec.Struct, frozen=True, array_like=True):
-    """Selects the rows of a range of slots from the part with `info`."""
+    """Selects the rows of some slots from the part with `info`."""
 
     info: PartInfo
-    start: int
-    stop: int
+    bounds: SlotBounds
 
 
 class ParentRun(msgspec.Struct, frozen=True):

@@ -6,16 +6,20 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ltps.checkpoint.format import CorruptDataError, Manifest
 from ltps.checkpoint.legacy_layout import locate_legacy_rows
-from ltps.checkpoint.part_slices import INDEX, get_index_slots
+from ltps.checkpoint.part_slices import INDEX
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
 from ltps.tensors.model import ParameterSpec
+from ltps.tensors.row_store import split_rows
 from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, get_parameter_rows
-from ltps.tensors.slots import SLOT_COUNT, SlotRows, compute_slot_ranks, compute_slots
+from ltps.tensors.slots import SLOT_COUNT, compute_slot_ranks, compute_slots
 from ltps.tensors.state_file import map_tensors
+
+_WINDOW_ROW_COUNT = 1 << 20
 
 ColumnReaders = dict[str, Callable[[Ids], np.ndarray]]
 """By column name, a function that returns the given rows."""
@@ -45,15 +49,25 @@ class MappedCheckpoint:
     def open_parameter(self, parameter: ParameterSpec) -> ColumnReaders:
         """Return readers that take row indices within a dense parameter or a fixed table."""
         segment, global_rows = get_parameter_rows(self.layout, parameter)
-        if segment not in self._locators:
-            self._locators[segment] = self._create_locator(segment)
-        locate_rows = self._locators[segment]
+        locate_rows = self._get_locator(segment)
         return self._open_columns(str(segment), lambda rows: locate_rows(global_rows.start + rows))
 
     def open_keyed_rows(self, store_name: str) -> KeyedRows:
         arrays = self._get_arrays(f"{store_name}.{IDS}")
         locate_rows = functools.partial(_locate_positions, np.cumsum([0, *map(len, arrays)]))
         return KeyedRows(np.concatenate(arrays), self._open_columns(store_name, locate_rows))
+
+    def locate_parts(self, segment: int) -> NDArray[np.uint16]:
+        """Return the part of each row of a fixed table."""
+        parts = np.empty(self.layout.segments[segment].row_count, np.uint16)
+        for ids in split_rows(range(len(parts)), _WINDOW_ROW_COUNT):
+            parts[ids[0] : ids[-1] + 1] = self._get_locator(segment)(ids)[0]
+        return parts
+
+    def locate_keyed_parts(self, store_name: str) -> NDArray[np.uint16]:
+        """Return the part of each of `open_keyed_rows(store_name)`."""
+        sizes = list(map(len, self._get_arrays(f"{store_name}.{IDS}")))
+        return np.arange(len(sizes), dtype=np.uint16).repeat(sizes)
 
     def read_update_count(self, table_name: str) -> int:
         segment = self.layout.table_segments[table_name]
@@ -77,6 +91,11 @@ class MappedCheckpoint:
             )
         ]
 
+    def _get_locator(self, segment: int) -> _Locator:
+        if segment not in self._locators:
+            self._locators[segment] = self._create_locator(segment)
+        return self._locators[segment]
+
     def _create_locator(self, segment: int) -> _Locator:
         """A row's *position* is its index in the concatenation of all parts."""
         if self._is_legacy:
@@ -90,14 +109,13 @@ class MappedCheckpoint:
         ids_name = f"{segment}.{IDS}"
         if not any(ids_name in part for part in self._parts):
             return _create_slot_locator(segment, indexes)
-        positions = np.empty(target.row_count, np.min_scalar_type(target.row_count))
-        for part, index, start in zip(self._parts, indexes, starts, strict=False):
-            if ids_name in part:
-                ids = part[ids_name].get_array()
-            else:
-                rows = SlotRows(segment, target.row_count, get_index_slots(index))
-                ids = rows.list_ids_by_slot()
+        positions = np.full(
+            target.row_count, target.row_count, np.min_scalar_type(target.row_count)
+        )
+        for ids, start in zip(self._get_arrays(ids_name), starts, strict=False):
             positions[ids] = start + np.arange(len(ids))
+        if positions.max(initial=0) == target.row_count > 0:
+            raise CorruptDataError(f"the parts lack row {positions.argmax()} of {target.name}")
         return lambda ids: _locate_positions(starts, positions[ids].astype(np.int64))
 
     def _open_columns(self, store_name: str, locate_rows: _Locator) -> ColumnReaders:

@@ -8,7 +8,7 @@ any of them, and may cover only a row's first values.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -81,7 +81,7 @@ class PartLoader:
         source_shard: int,
         source_shard_count: int,
         reader: PieceReader,
-        home: int | None,
+        homes: Mapping[int, int],
     ) -> None:
         self.fixed_row_count = 0
         self._states = states
@@ -89,7 +89,7 @@ class PartLoader:
         self._source_shard = source_shard
         self._source_shard_count = source_shard_count
         self._reader = reader
-        self._home = home
+        self._homes = homes
         self._is_patch = self._is_legacy = False
         self._blocks: dict[str, _Block] = {}
         """The latest block."""
@@ -101,6 +101,9 @@ class PartLoader:
     def load_part(self) -> None:
         header = self._reader.read_header()
         self._check_header(header)
+        if self._is_patch:
+            home = self._layout.get_home(self._source_shard)
+            self._homes = dict.fromkeys(self._layout.movable_segments, home)
         try:
             for name, entry in header.tensors.items():
                 self._load_tensor(name, entry)
@@ -227,8 +230,8 @@ class PartLoader:
 
     def _locate_ids(self, store_name: str, ids: Ids) -> list[_Destination]:
         segment, slot_shards = get_store_segment(store_name), self._layout.default_shards
-        if self._home is not None and segment != DENSE_SEGMENT:
-            slot_shards = self._layout.slot_shards[self._home]
+        if segment in self._homes:
+            slot_shards = self._layout.slot_shards[self._homes[segment]]
         shards, destinations = slot_shards.take(compute_slots(segment, ids)), []
         for state in self._states:
             source_rows = np.flatnonzero(shards == state.shard)

@@ -1,4 +1,4 @@
-"""Reads the rows of a range of slots from a shard's part, without reading the rest.
+"""Reads the rows of ranges of slots from a shard's part, without reading the rest.
 
 Each store's tensors follow its *index*, which lists its non-empty slots with their row counts, and
 are sorted by slot. The last tensor has a CRC-32 of each *page* of the preceding tensors' bytes, and
@@ -21,12 +21,14 @@ from ltps.checkpoint.format import (
     CheckpointId,
     CorruptDataError,
     PartInfo,
+    SlotBounds,
     SlotSelection,
 )
 from ltps.checkpoint.store import PIECE_SIZE, StoreReader
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader
 from ltps.tensors.layout import Ids
 from ltps.tensors.safetensors_header import create_entry, encode_header
+from ltps.tensors.shard_state import get_store_segment
 from ltps.tensors.slots import SLOT_COUNT
 
 INDEX = "index"
@@ -75,7 +77,7 @@ def encode_checked_tensors(
 class PartSlice:
     """Returns only verified bytes, and otherwise raises CorruptDataError."""
 
-    def __init__(self, read_file: Callable[[int, int], bytes], info: PartInfo, slots: range):
+    def __init__(self, read_file: Callable[[int, int], bytes], info: PartInfo, bounds: SlotBounds):
         """`read_file` takes an offset and a length, and returns less at the end of the file."""
         self._read_file = read_file
         offsets = range(0, info.size, _HEADER_READ_SIZE)
@@ -99,7 +101,7 @@ class PartSlice:
             if name.endswith(f".{INDEX}"):
                 data = b"".join(self._read_data(start, entry.size))
                 index = np.frombuffer(data, np.int32).reshape(entry.shape)
-                rows = range(*index[:, 0].searchsorted([slots.start, slots.stop]).tolist())
+                rows = range(*index[:, 0].searchsorted(bounds[get_store_segment(name)]).tolist())
                 store_rows = range(
                     int(index[: rows.start, 1].sum()), int(index[: rows.stop, 1].sum())
                 )
@@ -150,4 +152,4 @@ def open_slice(
     store: StoreReader, key: CheckpointId, part: str, selection: SlotSelection
 ) -> PartSlice:
     read_file = functools.partial(store.read_part_range, key, part)
-    return PartSlice(read_file, selection.info, range(selection.start, selection.stop))
+    return PartSlice(read_file, selection.info, selection.bounds)

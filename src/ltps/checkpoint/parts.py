@@ -7,13 +7,13 @@ import msgspec
 import numpy as np
 
 from ltps.checkpoint.file_system import Buffer
-from ltps.checkpoint.format import CheckpointError, CorruptDataError, PartPlacement
+from ltps.checkpoint.format import CheckpointError, CorruptDataError
 from ltps.checkpoint.part_loader import MIN_LIVE_STEP, REMOVED_IDS, PartLoader, get_part_metadata
 from ltps.checkpoint.part_slices import INDEX, create_index, encode_checked_tensors
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, encode_tensors
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.keyed_store import IDS, LAST_STEPS
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import get_plain_name
 from ltps.tensors.safetensors_header import TensorEntry, create_entry, encode_header
 from ltps.tensors.shard_snapshot import ShardSnapshot
@@ -84,46 +84,25 @@ def _read_by_position(
     return read_rows(rows.find_rows_by_slot(positions[0], positions[-1] + 1))
 
 
-def list_default_placements(layout: Layout, sites: Sequence[str]) -> list[PartPlacement]:
-    """Describe the parts of shards that hold their default rows."""
-    ranges = map(layout.get_default_slots, range(layout.shard_count))
-    return [
-        PartPlacement(sites[layout.get_home(shard)], slots.start, slots.stop)
-        for shard, slots in enumerate(ranges)
-    ]
-
-
-def get_source_shards(
-    source_shard_count: int, placements: Sequence[PartPlacement] | None, slots: range
-) -> list[int]:
-    """Return the shards of a checkpoint whose parts may have rows of `slots`."""
-    if placements is None:
-        return list(range(source_shard_count))
-    return [
-        shard
-        for shard, placement in enumerate(placements)
-        if max(placement.slot_start, slots.start) < min(placement.slot_stop, slots.stop)
-    ]
-
-
 def load_shard_part(
     states: Sequence[ShardState],
     source_shard: int,
     source_shard_count: int,
     pieces: Iterable[Buffer],
-    home: int | None = None,
+    homes: Mapping[int, int] | None = None,
 ) -> int:
     """Copy the rows of one part, slice or patch that belong to `states`, which share one layout.
 
-    Rows go to their default homes, except those of tables if `home` is given, which requires
-    `enable_moves`. Returns how many rows of the dense segment and of fixed tables were copied.
+    `homes` has the home of the rows by movable segment; other rows go to their default shards. A
+    patch's movable rows go to its own shard's home. Returns how many rows of the dense segment and
+    of fixed tables were copied.
 
     Consumes `pieces` to the end. After an exception, load the same part from another replica or
     discard `states`.
     """
     for state in states:
         state.clear_caches()
-    loader = PartLoader(states, source_shard, source_shard_count, PieceReader(pieces), home)
+    loader = PartLoader(states, source_shard, source_shard_count, PieceReader(pieces), homes or {})
     loader.load_part()
     return loader.fixed_row_count
 

@@ -18,6 +18,7 @@ from ltps.control.run_identity import HostDescription, RunIdentity
 from ltps.exchange.assignment import Delivery, Outcome, WorkerState
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
+from ltps.tensors.row_balance import RowBalance
 
 SlowCause = Literal["cpu", "link", "disk"]
 Exclusion = Literal["drain", SlowCause]
@@ -279,6 +280,7 @@ class PartLoaded(Message, frozen=True):
 class RestoreEnded(Message, frozen=True):
     generation: int
     error: str | None
+    row_balances: tuple[RowBalance, ...] = ()
 
 
 class AssignmentChanged(Message, frozen=True):

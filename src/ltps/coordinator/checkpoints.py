@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, Manifest, get_part_names
-from ltps.checkpoint.parts import list_default_placements
+from ltps.checkpoint.part_placement import list_placements
 from ltps.checkpoint.score import Score
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
@@ -412,7 +412,7 @@ class CheckpointScheduler:
                 is_final=pending.announcement.is_final,
                 parent=self._catalog.run.parent,
                 metrics=score.metrics if (score := pending.announcement.score) else None,
-                placements=list_default_placements(layout, config.cluster.sites),
+                placements=list_placements(layout, config.cluster.sites),
             )
             if pending.lacks_batches:
                 self.export_manifests[checkpoint_id.step] = pending.manifest

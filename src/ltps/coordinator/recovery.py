@@ -10,7 +10,7 @@ An attempt that a second failure interrupts is dropped, and the next one uses a 
 import math
 
 from ltps.checkpoint.format import WORKERS_PART, CheckpointId, get_shard_part_name
-from ltps.checkpoint.parts import get_source_shards
+from ltps.checkpoint.part_placement import select_source_slots
 from ltps.checkpoint.replication import PartLocation, Replica
 from ltps.control import messages
 from ltps.coordinator.cluster import Cluster
@@ -39,6 +39,7 @@ from ltps.logs.control_events import GenerationStarted
 from ltps.logs.table_events import ModelNotice
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, describe_model_difference
+from ltps.tensors.row_balance import RowBalance, describe_imbalance
 
 # How long to wait for missing processes, in failure timeouts since the last one arrived or exited.
 _SERVER_RESTART_TIMEOUT_COUNT = 0.8
@@ -58,6 +59,7 @@ class RecoveryAttempt:
         self._spare_servers: list[Member] = []
         self._restoring: list[Member] = []
         self._error: str | None = None
+        self._row_balances: list[RowBalance] = []
         self._store_check = StoreCheck()
         self._start_time = cluster.clock.now
         self._model = self._check_processes()
@@ -71,6 +73,7 @@ class RecoveryAttempt:
     def handle_restore_result(self, member: Member, result: messages.RestoreEnded) -> None:
         if result.generation == self._record.generation and member in self._restoring:
             self._restoring.remove(member)
+            self._row_balances += result.row_balances
             if result.error:
                 self._error = f"{member.peer.name}: {result.error}"
 
@@ -88,6 +91,9 @@ class RecoveryAttempt:
         self._catalog.replicate_state(self._cluster.servers)
         if self._restoring or not self._catalog.is_committed or self._is_probing_paths():
             return None
+        layout = Layout.from_config(self._model, self._cluster.config)
+        if defect := describe_imbalance(layout, self._row_balances):
+            raise JobError(ExitCode.INVALID_INPUT, f"the checkpoint has {defect}")
         return None if self._cluster.run.awaits_stop else self._start_generation()
 
     def describe_wait(self) -> str:
@@ -221,8 +227,10 @@ class RecoveryAttempt:
         def list_sources(shard: int) -> list[int]:
             if manifest is None:
                 return [shard]
-            slots = layout.get_default_slots(shard)
-            return get_source_shards(manifest.shard_count, manifest.placements, slots)
+            if manifest.placements is None:
+                return list(range(manifest.shard_count))
+            sites = self._cluster.config.cluster.sites
+            return list(select_source_slots(layout, sites, manifest.placements, shard))
 
         for member in self._restoring:
             shards = [shard for shard, host in enumerate(self._shard_servers) if host is member]

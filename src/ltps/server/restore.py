@@ -15,11 +15,11 @@ from ltps.checkpoint.format import (
     compute_checksum,
     get_shard_part_name,
 )
+from ltps.checkpoint.part_placement import find_saved_homes, list_placements, select_source_slots
 from ltps.checkpoint.part_slices import open_slice
 from ltps.checkpoint.parts import (
     decode_workers_part,
     encode_shard_part,
-    get_source_shards,
     load_shard_part,
 )
 from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, PartLocation
@@ -32,6 +32,7 @@ from ltps.server.store_service import StoreService
 from ltps.tensors.initializers import InitialStateError, check_initial_state, create_initial_state
 from ltps.tensors.keyed_store import TableMemoryError
 from ltps.tensors.layout import Layout
+from ltps.tensors.row_balance import RowBalance, compute_row_balances
 from ltps.tensors.shard_state import ShardState
 
 
@@ -58,6 +59,7 @@ class ShardRestore:
         self.states: dict[int, ShardState] = {}
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context
+        self._sites = context.config.cluster.sites
         self._stores = stores
         self._send_to_leader = send_to_leader
         self._is_cancelled = False
@@ -86,26 +88,29 @@ class ShardRestore:
             return [create_load(source % source_count, request.shards) for source in sources]
         loads = []
         for shard in request.shards:
-            slots = self.layout.get_default_slots(shard)
-            for source in get_source_shards(source_count, request.placements, slots):
+            selections = select_source_slots(self.layout, self._sites, request.placements, shard)
+            for source, bounds in selections.items():
                 location = (load := create_load(source, [shard])).location
-                if location.info and not self._has_own_part(shard):
-                    selection = SlotSelection(location.info, slots.start, slots.stop)
+                is_whole = bounds == request.placements[source].list_slot_bounds(len(bounds))
+                if location.info and not is_whole:
+                    selection = SlotSelection(location.info, bounds)
                     location = msgspec.structs.replace(location, info=None, selection=selection)
                 loads.append(load._replace(location=location))
         return loads
 
     def _has_own_part(self, shard: int) -> bool:
-        """Return whether the checkpoint's part of `shard` has exactly the rows that it needs."""
-        placements, slots = self.request.placements or [], self.layout.get_default_slots(shard)
+        """Return whether the restored `shard` must equal the checkpoint's part of that shard."""
+        placements, layout = self.request.placements or [], self.layout
+        bounds = list_placements(layout, self._sites)[shard].list_slot_bounds(len(layout.segments))
         return (
-            get_source_shards(len(placements), placements, slots) == [shard]
-            and range(placements[shard].slot_start, placements[shard].slot_stop) == slots
+            select_source_slots(layout, self._sites, placements, shard) == {shard: bounds}
+            and placements[shard].list_slot_bounds(len(bounds)) == bounds
+            and list(placements[shard].movable_segments) == layout.movable_segments
         )
 
     def load_next_part(self) -> None:
         if not self._loads:
-            self._run_in_background(self._finish_states, lambda _: self._report_result(None))
+            self._run_in_background(self._finish_states, self._report_success)
             return
         load = self._loads.popleft()
 
@@ -146,7 +151,7 @@ class ShardRestore:
 
         def load_part(error: str | None) -> None:
             if error:
-                self._report_result(error)
+                self._send_to_leader(RestoreEnded(self.request.generation, error))
             else:
                 self._run_in_background(
                     lambda: self._decode_part(load, sink.take_pieces()),
@@ -160,8 +165,8 @@ class ShardRestore:
         self._send_to_leader(PartLoaded(self.request.generation))
         self.load_next_part()
 
-    def _report_result(self, error: str | None) -> None:
-        self._send_to_leader(RestoreEnded(self.request.generation, error))
+    def _report_success(self, row_balances: list[RowBalance]) -> None:
+        self._send_to_leader(RestoreEnded(self.request.generation, None, tuple(row_balances)))
 
     def _run_in_background(
         self, function: Callable[[], T], on_success: Callable[[T], None]
@@ -198,17 +203,25 @@ class ShardRestore:
             )
         else:
             states, source_count = self._get_states(load.shards), self.request.source_shard_count
-            self._fixed_row_count += load_shard_part(states, source, source_count, pieces)
+            placements = self.request.placements
+            homes = (
+                find_saved_homes(self.layout, self._sites, placements[source]) if placements else {}
+            )
+            self._fixed_row_count += load_shard_part(states, source, source_count, pieces, homes)
 
     def _get_states(self, shards: list[int]) -> list[ShardState]:
         for shard in shards:
             if shard not in self.states:
-                self.states[shard] = ShardState(self.layout, shard, self._context.events)
+                self.states[shard] = ShardState(
+                    self.layout, shard, self._context.events, has_default_rows=False
+                )
         return [self.states[shard] for shard in shards]
 
-    def _finish_states(self) -> None:
+    def _finish_states(self) -> list[RowBalance]:
         request, states = self.request, self._get_states(self.request.shards)
+        balances = [balance for state in states for balance in compute_row_balances(state)]
         expected_count = sum(rows.count for state in states for rows in state.default_rows)
+        expected_count += sum(balance.row_count for balance in balances)
         if request.source_shard_count is not None and self._fixed_row_count != expected_count:
             raise CorruptDataError(
                 f"the checkpoint has {self._fixed_row_count} rows of the shards {request.shards}, "
@@ -225,3 +238,4 @@ class ShardRestore:
                     request.generation, shard, self.layout.shard_count, request.step, checksum
                 )
             )
+        return balances

@@ -1,7 +1,6 @@
 """Checks saved checkpoints against the disks, and restored states against the live ones."""
 
 import hashlib
-import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
 
@@ -10,14 +9,21 @@ import numpy as np
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, PartStored
 from ltps.logs.exchange_events import StepClosed
 from ltps.simulation.disk import SimulatedDisk
+from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.shard_state import ShardState
 
 
 def _compute_state_digest(state: ShardState) -> bytes:
     digest = hashlib.sha256()
-    arrays: list[np.ndarray] = [*state.parameters, *state.update_counts]
-    for array in itertools.chain(arrays, *state.slots):
-        digest.update(array.data)
+    for counts in state.update_counts:
+        digest.update(counts.data)
+    for store in state.stores.values():
+        rows: np.ndarray | slice = slice(None)
+        if isinstance(store, KeyedRowStore):
+            live_rows = store.list_live_rows()
+            rows = live_rows[store.columns[IDS][live_rows].argsort()]
+        for name in sorted(store.columns.keys() - {LAST_STEPS}):
+            digest.update(store.columns[name][rows].data)
     return digest.digest()
 
 

@@ -90,7 +90,8 @@ class CounterOracle:
     def observe_state(self, state: ShardState, closed: StepClosed | None) -> None:
         """Check what the step `closed` changed. With None, `state` is the generation's first."""
         for segment, column_count in (DENSE_SEGMENT, None), (ROW_COUNTER_SEGMENT, 1):
-            values = state.parameters[segment][:, :column_count].copy()
+            ids = state.default_rows[segment].list_ids()
+            values = state.read_rows(segment, ids)[:, :column_count]
             previous = self._values.get((state.shard, segment), values)
             self._values[state.shard, segment] = values
             if closed is None:
@@ -102,7 +103,7 @@ class CounterOracle:
                 self._estimates[state.shard] = corrected * closed.estimate_ratio
                 self._counts["estimates"] += bool(closed.estimate_ratio)
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
-            rows = state.default_rows[segment].list_ids(local_rows)
+            rows = ids[local_rows]
             first_row = self._first_dense_row if segment == DENSE_SEGMENT else 0
             cells = np.column_stack([local_rows, rows, columns])[rows >= first_row]
             for local_row, row, column in cells.tolist():

@@ -36,10 +36,9 @@ class ValueHistory:
         changed too, or that step `version` has read.
         """
         rows = self._shard_rows[state.shard]
-        positions = np.flatnonzero((rows >= ids.start) & (rows < ids.stop))
-        rows = rows[positions]
+        rows = rows[(rows >= ids.start) & (rows < ids.stop)]
         current, previous = version % VERSION_CAPACITY, (version - 1) % VERSION_CAPACITY
-        values, recorded = state.parameters[self._segment][positions], self._values[current, rows]
+        values, recorded = state.read_rows(self._segment, rows), self._values[current, rows]
         self._values[current, rows] = values
         if (self._versions[current, rows] == version).all():
             is_final = (recorded != self._values[previous, rows]).any(axis=1)

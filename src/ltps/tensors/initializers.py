@@ -9,7 +9,7 @@ import safetensors.numpy
 
 from ltps.logs.base import EventSink
 from ltps.tensors.hashing import generate_bits
-from ltps.tensors.keyed_store import IDS
+from ltps.tensors.keyed_store import IDS, KeyedRowStore
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import Initializer, ParameterSpec, get_sibling_name
 from ltps.tensors.row_kernels import derive_key
@@ -49,7 +49,9 @@ def create_initial_state(
             rows = state.dynamic_tables[segment].rows.insert_ids(ids, -1)
             state.reset_slots(segment, rows)
             state.stores[str(segment)].columns[PARAMETERS][rows] = given_rows[parameter.name]
-        destination = state.parameters[segment][local_rows.start : local_rows.stop]
+        # A new state has its default rows in the order of ids, also in a keyed store.
+        values = state.stores[str(segment)].columns[PARAMETERS]
+        destination = values[local_rows.start : local_rows.stop]
         width = destination.shape[1]
         for window, rows in _iterate_windows(layout, shard, parameter):
             if parameter.name in given_rows:
@@ -73,8 +75,11 @@ def check_initial_state(state: ShardState) -> None:
     for parameter in state.layout.model.parameters:
         segment, rows = get_local_rows(state.layout, state.shard, parameter)
         store = state.stores[str(segment)]
-        stop = store.row_count if parameter.dynamic else rows.stop
-        values = store.columns[PARAMETERS][rows.start : stop]
+        values = store.columns[PARAMETERS][rows.start : rows.stop]
+        if isinstance(store, KeyedRowStore):
+            values = store.columns[PARAMETERS][: store.row_count]
+            if store.id_count < store.row_count:  # A free row keeps its last values.
+                values = values.sum(axis=1, dtype=np.float64)[store.list_live_rows()]
         extremes = [values.min(initial=0), values.max(initial=0)]
         if parameter.group_index is not None and not np.isfinite(extremes).all():
             raise InitialStateError(f"parameter {parameter.name!r} has non-finite initial values")

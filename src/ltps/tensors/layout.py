@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from ltps.tensors.model import ModelSpec
+from ltps.tensors.model import ModelSpec, ParameterSpec
 from ltps.tensors.slots import SLOT_COUNT, SlotRows, compute_slots, divide_slots
 
 if TYPE_CHECKING:
@@ -30,6 +30,8 @@ if TYPE_CHECKING:
 DENSE_SEGMENT = 0
 DENSE_WIDTH = 64
 MAX_BLOCK_WIDTH = 64
+MIN_MOVABLE_WIDTH = 16
+"""A narrower row is not worth the 19 to 32 bytes of index that its moves would need."""
 
 Ids = NDArray[np.int64]
 Values = NDArray[np.float32]
@@ -50,6 +52,16 @@ class Segment:
     @property
     def block_width(self) -> int:
         return -(-self.row_width // self.blocks_per_row)
+
+
+def _is_movable(table: ParameterSpec) -> bool:
+    """A read renormalizes rows under `max_norm`, and `max_row_count` is divided evenly."""
+    return (
+        table.group_index is not None
+        and table.shape[1] >= MIN_MOVABLE_WIDTH
+        and table.norm_limit is None
+        and not (table.dynamic and table.dynamic.max_row_count is not None)
+    )
 
 
 class Layout:
@@ -76,6 +88,11 @@ class Layout:
         shapes += [(item.name, item.shape[0], item.shape[1], bool(item.dynamic)) for item in tables]
         self.segments = [Segment(*fields) for fields in shapes]
         self.table_segments = {table.name: index for index, table in enumerate(tables, 1)}
+        self.movable_segments = [
+            index for index, table in enumerate(tables, 1) if home_count > 1 and _is_movable(table)
+        ]
+        """The tables whose rows may leave their default homes: a shard holds any rows of its
+        `get_home_slots`, and every row is on exactly one shard."""
 
     @classmethod
     def from_config(cls, model: ModelSpec, config: "JobConfig") -> Self:

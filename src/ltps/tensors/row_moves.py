@@ -39,8 +39,7 @@ def insert_rows(state: ShardState, segment: int, table_rows: TableRows) -> None:
 
 
 def _get_stores(state: ShardState, segment: int) -> dict[str, KeyedRowStore]:
-    state.enable_moves(segment)
-    names = (str(segment), f"{segment}{CANDIDATES_SUFFIX}")
-    return {
-        name: store for name in names if isinstance(store := state.stores.get(name), KeyedRowStore)
-    }
+    stores = {str(segment): state.get_keyed_store(segment)}
+    if table := state.dynamic_tables.get(segment):
+        stores[f"{segment}{CANDIDATES_SUFFIX}"] = table.candidates
+    return stores

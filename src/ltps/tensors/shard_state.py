@@ -8,7 +8,7 @@ from ltps.logs.base import EventSink
 from ltps.tensors import optimizers
 from ltps.tensors.dynamic_table import DynamicTable
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.keyed_store import KeyedRowStore
+from ltps.tensors.keyed_store import IDS, KeyedRowStore
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizer_kernels import mark_large_rows
@@ -28,10 +28,17 @@ _MIN_VELOCITY = 1e-20
 class ShardState:
     """All lists are indexed by segment. A new state is zero, and its dynamic tables are empty.
 
-    It holds its default rows, which need no index, until `enable_moves` is called for a table.
+    It holds its default rows, which need no index. The tables of `layout.movable_segments` are
+    keyed by id instead, and start without rows unless `has_default_rows` is set.
     """
 
-    def __init__(self, layout: Layout, shard: int, events: EventSink | None = None) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        shard: int,
+        events: EventSink | None = None,
+        has_default_rows: bool = True,
+    ) -> None:
         self.layout = layout
         self.shard = shard
         self._events = events
@@ -45,9 +52,11 @@ class ShardState:
         }
         self.default_rows = [layout.get_default_rows(i, shard) for i in range(len(layout.segments))]
         self._segment_stores = [self._create_store(index) for index in range(len(layout.segments))]
+        for index in layout.movable_segments if has_default_rows else ():
+            self.get_keyed_store(index).insert_ids(self.default_rows[index].list_ids(), 0)
         self.parameters: list[Values] = [
             np.empty((0, segment.row_width), np.float32)
-            if segment.is_dynamic
+            if isinstance(store, KeyedRowStore)
             else store.columns[PARAMETERS]
             for segment, store in zip(layout.segments, self._segment_stores, strict=True)
         ]
@@ -81,6 +90,17 @@ class ShardState:
 
     def get_size(self) -> int:
         return sum(store.row_count * store.get_row_size() for store in self.stores.values())
+
+    def get_keyed_store(self, segment: int) -> KeyedRowStore:
+        if not isinstance(store := self._segment_stores[segment], KeyedRowStore):
+            raise ValueError(f"{self.layout.segments[segment].name} is neither movable nor dynamic")
+        return store
+
+    def list_ids(self, segment: int) -> Ids:
+        """Return the ids of the rows that the shard holds, in any order."""
+        if isinstance(store := self._segment_stores[segment], KeyedRowStore):
+            return store.columns[IDS][store.list_live_rows()]
+        return self.default_rows[segment].list_ids()
 
     def read_rows(self, segment: int, ids: Ids) -> Values:
         """Return a copy of the rows with global `ids`. Raises IndexError for another shard's."""
@@ -145,27 +165,6 @@ class ShardState:
         ids = self.default_rows[segment].list_ids(local_rows.astype(np.int64))
         self.apply_rows(segment, ids, gradient, hyperparameters, 0)
 
-    def enable_moves(self, segment: int, keeps_rows: bool = True) -> None:
-        """Index a fixed table's rows by id, so that the shard can hold any set of them.
-
-        The first call copies the rows. Snapshots stay valid, but `track_changes` must be repeated.
-        """
-        if segment == DENSE_SEGMENT:
-            raise ValueError("the dense segment stays in its default slots")
-        if isinstance(source := self._segment_stores[segment], KeyedRowStore):
-            return
-        store = KeyedRowStore()
-        for name, column in source.columns.items():
-            store.add_column(name, column.shape[1:], column.dtype)
-        if keeps_rows:
-            store.insert_ids(self.default_rows[segment].list_ids(), 0)
-            for name, column in source.columns.items():
-                store.columns[name][: len(column)] = column
-        self.stores[str(segment)] = self._segment_stores[segment] = store
-        self.parameters[segment] = source.columns[PARAMETERS][:0].copy()
-        self.slots[segment] = []
-        self.clear_caches()
-
     def take_snapshot(self) -> ShardSnapshot:
         """Return a view of the current state that later gradients do not change."""
         return ShardSnapshot(self)
@@ -196,6 +195,8 @@ class ShardState:
     def _create_store(self, segment: int) -> RowStore:
         parameter, layout = self._tables.get(segment), self.layout
         store = RowStore(self.default_rows[segment].count)
+        if segment in layout.movable_segments:
+            store = KeyedRowStore()
         if parameter and parameter.dynamic:
             table = DynamicTable(parameter, self.shard, layout.shard_count, self._events)
             self.dynamic_tables[segment], store = table, table.rows

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -16,9 +17,16 @@ from ltps.checkpoint.discovery import (
 from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
 from ltps.checkpoint.format import CheckpointError, ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
+from ltps.checkpoint.part_placement import find_saved_home
 from ltps.checkpoint.parts import select_model_buffers
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
-from ltps.checkpoint.warm_start.plan import WarmStartPlan, check_shape, format_keys
+from ltps.checkpoint.warm_start.plan import (
+    DEFAULT_HOME,
+    Homes,
+    WarmStartPlan,
+    check_shape,
+    format_keys,
+)
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.event_log import list_logs
 from ltps.tensors.keyed_store import LAST_STEPS, MIN_STEP
@@ -38,7 +46,8 @@ _ADAM_KINDS = {"adam", "adamw"}
 
 
 class CheckpointSource:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, sites: Sequence[str] = ()) -> None:
+        self._sites = sites
         newest = find_newest_local_checkpoint([directory])
         self._checkpoint = newest.select_result(directory)
         self._manifest = manifest = self._checkpoint.manifest
@@ -144,12 +153,14 @@ class CheckpointSource:
         omitted = {*SLOT_NAMES, UPDATE_COUNTS} if changes else set()
         segment, _ = get_parameter_rows(plan.layout, parameter)
         saved_segment, saved_rows = get_parameter_rows(mapped.layout, saved)
+        part_homes = self._find_part_homes(plan.layout, segment, saved_segment)
         if parameter.dynamic:
             plan.summary.differences += _describe_option_changes(saved, parameter)
             for suffix in ("", CANDIDATES_SUFFIX):
-                ids, columns = mapped.open_keyed_rows(f"{saved_segment}{suffix}")
+                ids, columns = mapped.open_keyed_rows(name := f"{saved_segment}{suffix}")
                 columns = self._rebase_steps(_omit_columns(columns, omitted))
-                plan.add_keyed_rows(f"{segment}{suffix}", KeyedRows(ids, columns))
+                homes = None if part_homes is None else part_homes[mapped.locate_keyed_parts(name)]
+                plan.add_keyed_rows(f"{segment}{suffix}", KeyedRows(ids, columns), homes)
             return
         columns = _omit_columns(mapped.open_parameter(saved), omitted)
         if saved.is_table != parameter.is_table:  # Their row widths differ.
@@ -158,7 +169,17 @@ class CheckpointSource:
             ]
             width = plan.layout.segments[segment].row_width
             columns[PARAMETERS] = functools.partial(take_rows, values, width=width)
-        plan.add_parameter(parameter, saved.shape, columns)
+        homes = None if part_homes is None else part_homes[mapped.locate_parts(saved_segment)]
+        plan.add_parameter(parameter, saved.shape, columns, homes)
+
+    def _find_part_homes(self, layout: Layout, segment: int, saved_segment: int) -> Homes | None:
+        """Return the home of each part's rows, or None unless both jobs can move the table."""
+        placements = self._manifest.placements or []
+        was_movable = any(saved_segment in item.movable_segments for item in placements)
+        if not (was_movable and segment in layout.movable_segments):
+            return None
+        homes = (find_saved_home(layout, self._sites, item) for item in placements)
+        return np.array([DEFAULT_HOME if home is None else home for home in homes], np.int16)
 
     def _rebase_steps(self, columns: ColumnReaders) -> ColumnReaders:
         """The checkpoint's step becomes step 0, so that expiry continues across jobs."""

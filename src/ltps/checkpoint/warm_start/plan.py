@@ -7,10 +7,11 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from ltps.checkpoint.format import WORKERS_PART, get_part_names
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
-from ltps.checkpoint.part_loader import get_part_metadata
+from ltps.checkpoint.part_loader import REMOVED_IDS, get_part_metadata
 from ltps.checkpoint.parts import Buffers, decode_buffers, encode_buffers
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, open_tensors
 from ltps.exchange.assignment import WorkerState
@@ -18,11 +19,18 @@ from ltps.logs.table_events import ModelNotice
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout
 from ltps.tensors.model import ParameterSpec
+from ltps.tensors.row_store import split_rows
 from ltps.tensors.shard_state import UPDATE_COUNTS, get_parameter_rows, get_store_segment
 from ltps.tensors.state_file import InitialStateError
 
 _PATCH_PREFIX = "warm-start-"
 _MAX_LISTED_NAME_COUNT = 8
+_WINDOW_ROW_COUNT = 1 << 20
+
+DEFAULT_HOME = -1
+Homes = NDArray[np.int16]
+"""The home of each saved row of a movable table, or DEFAULT_HOME."""
+_Shards = NDArray[np.uint16]
 
 
 def get_patch_name(part: str) -> str:
@@ -45,11 +53,15 @@ class WarmStartPlan:
     def __init__(self, layout: Layout, description: str, is_strict: bool) -> None:
         self.layout = layout
         self.summary = _Summary(description, is_strict)
-        self._blocks: dict[str, _FixedBlock | _KeyedBlock] = {}
+        self._blocks: dict[str, _FixedBlock | _ListedBlock] = {}
         self._update_counts: dict[str, LazyTensor] = {}
 
     def add_parameter(
-        self, parameter: ParameterSpec, saved_shape: tuple[int, ...], columns: ColumnReaders
+        self,
+        parameter: ParameterSpec,
+        saved_shape: tuple[int, ...],
+        columns: ColumnReaders,
+        homes: Homes | None = None,
     ) -> None:
         """Load the first values of `parameter`; `columns` take row indices within it."""
         if saved_shape != parameter.shape:
@@ -57,6 +69,9 @@ class WarmStartPlan:
                 f"{parameter.name!r} grew from {saved_shape[0]:,} to {parameter.shape[0]:,} rows"
             )
         segment, rows = get_parameter_rows(self.layout, parameter)
+        if homes is not None:
+            self.add_keyed_rows(str(segment), KeyedRows(np.arange(len(homes)), columns), homes)
+            return
         width = self.layout.segments[segment].row_width
         row_count, remainder = divmod(math.prod(saved_shape), width)
         for block_rows, block_width in (
@@ -69,8 +84,16 @@ class WarmStartPlan:
                 )
                 self._blocks[f"{segment}@{len(self._blocks)}"] = block
 
-    def add_keyed_rows(self, store_name: str, rows: KeyedRows) -> None:
-        self._blocks[store_name] = _KeyedBlock(self.layout, get_store_segment(store_name), rows)
+    def add_keyed_rows(self, store_name: str, rows: KeyedRows, homes: Homes | None = None) -> None:
+        segment = get_store_segment(store_name)
+        shards = _locate_rows(self.layout, segment, rows.ids, homes)
+        if homes is not None:
+            # A shard starts with the initial values of its default rows.
+            default_shards = _locate_rows(self.layout, segment, rows.ids, None)
+            is_moved = shards != default_shards
+            removal = _ListedBlock(default_shards[is_moved], {REMOVED_IDS: rows.ids[is_moved].take})
+            self._blocks[f"{segment}@{len(self._blocks)}"] = removal
+        self._blocks[store_name] = _ListedBlock(shards, {IDS: rows.ids.take, **rows.columns})
 
     def add_update_count(self, table_name: str, update_count: int) -> None:
         name = f"{self.layout.table_segments[table_name]}.{UPDATE_COUNTS}"
@@ -116,15 +139,26 @@ class _FixedBlock:
         return shard_rows.get_local_range(self.global_rows), {IDS: read_ids, **columns}
 
 
-class _KeyedBlock:
-    def __init__(self, layout: Layout, segment: int, rows: KeyedRows) -> None:
-        shards = layout.locate_rows(segment, rows.ids).astype(np.uint16)
-        bounds = np.bincount(shards, minlength=layout.shard_count).cumsum()
-        self._indices_by_shard = np.split(shards.argsort(kind="stable"), bounds)
-        self._columns: ColumnReaders = {IDS: rows.ids.__getitem__, **rows.columns}
+class _ListedBlock:
+    """Rows with the given `shards`; `columns` take indices into that array."""
+
+    def __init__(self, shards: _Shards, columns: ColumnReaders) -> None:
+        self._order = shards.argsort(kind="stable").astype(np.min_scalar_type(len(shards)))
+        self._sizes, self._columns = np.bincount(shards), columns
 
     def select_rows(self, shard: int) -> tuple[Ids | range, ColumnReaders]:
-        return self._indices_by_shard[shard], self._columns
+        start, stop = self._sizes[:shard].sum(), self._sizes[: shard + 1].sum()
+        return self._order[start:stop].astype(np.int64), self._columns
+
+
+def _locate_rows(layout: Layout, segment: int, ids: Ids, homes: Homes | None) -> _Shards:
+    shards, start = np.empty(len(ids), np.uint16), 0
+    slot_shards = np.vstack([layout.slot_shards, layout.default_shards])
+    for window_ids in split_rows(ids, _WINDOW_ROW_COUNT):
+        window = slice(start, start := start + len(window_ids))
+        window_homes = DEFAULT_HOME if homes is None else homes[window]
+        shards[window] = slot_shards[window_homes, layout.compute_slots(segment, window_ids)]
+    return shards
 
 
 def check_shape(parameter: ParameterSpec, saved_shape: tuple[int, ...], may_grow: bool) -> None:

@@ -66,7 +66,11 @@ class WarmStartProvider:
         try:
             if not (path and path.exists()):
                 return WarmStartOffer(has_path=False, error=f"{description}: no host has this path")
-            source = CheckpointSource(path) if job.initial_checkpoint else StateSource(path)
+            source = (
+                CheckpointSource(path, self._config.cluster.sites)
+                if job.initial_checkpoint
+                else StateSource(path)
+            )
             if model:
                 layout = Layout.from_config(model, self._config)
                 self._plan, self._open_patches = source.create_plan(layout, description), {}
