@@ -24,6 +24,7 @@ from ltps.worker.client import get_current_client
 DENSE_ROWS = np.arange(96)
 TABLE_ROW_COUNT = int(os.environ.get("TABLE_ROW_COUNT", 12_000))
 TABLE_WIDTH = 16
+HOME_COUNT = 3
 ADAM = {"lr": 0.01, "betas": [0.9, 0.999], "eps": 1e-8, "weight_decay": 0.0}
 ADAGRAD = {"lr": 0.1, "lr_decay": 0.0, "eps": 1e-10, "weight_decay": 0.0}
 MODEL = ModelSpec(
@@ -53,7 +54,7 @@ def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[li
     """Yield the shards of a run without faults before step 0, 1, 2, ..."""
     from tests.support.initial_rows import encode_initial_rows  # Not on a worker's import path.
 
-    layout = Layout(MODEL, shard_count)
+    layout = Layout(MODEL, shard_count, min(HOME_COUNT, shard_count))
     states = [
         create_initial_state(layout, shard, 0, encode_initial_rows(layout, shard, INITIAL_VALUES))
         for shard in range(shard_count)
@@ -61,12 +62,10 @@ def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[li
     for step in range(2**31):
         yield states
         for segment in (0, 1):
-            parameters = np.empty_like(
-                states[0].parameters[segment], shape=MODEL.parameters[segment].shape
-            )
+            parameters = np.empty(MODEL.parameters[segment].shape, np.float32)
             shard_ids = [state.default_rows[segment].list_ids() for state in states]
             for state, ids in zip(states, shard_ids, strict=True):
-                parameters[ids] = state.parameters[segment]
+                parameters[ids] = state.read_rows(segment, ids)
             total, is_used = np.zeros_like(parameters), np.zeros(len(parameters), bool)
             for partition in range(worker_count):
                 rows = select_rows(partition, step) if segment else DENSE_ROWS
