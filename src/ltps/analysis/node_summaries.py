@@ -10,6 +10,16 @@ from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import TransportCounters
 from ltps.logs.training_events import PositionRestored, PositionRestoring
 
+MAX_CLOCK_SAMPLE_COUNT = 16
+
+
+class ClockSample(msgspec.Struct, array_like=True, order=True):
+    time: float
+    term: int
+    offset_s: float
+    """The leader's `monotonic` less this process's `time`."""
+    max_error_ms: float
+
 
 class ProcessSummary(msgspec.Struct):
     """The latest state of one incarnation."""
@@ -37,6 +47,13 @@ class ProcessSummary(msgspec.Struct):
     """The first step that the next `counters` cover."""
     has_gap: bool = False
     """Whether events before `header` are missing."""
+    clock_samples: list[ClockSample] = []
+
+    def add_clock_sample(self, event: control_events.ClockCompared) -> None:
+        time = self.header.time
+        offset_s = event.offset_s + self.header.monotonic - time
+        self.clock_samples.append(ClockSample(time, event.term, offset_s, event.max_error_ms))
+        del self.clock_samples[:-MAX_CLOCK_SAMPLE_COUNT]
 
     @property
     def is_complete(self) -> bool:

@@ -11,6 +11,8 @@ from ltps.analysis.degraded_links import (
     DegradedLink,
 )
 from ltps.analysis.incidents import Incident, format_cost, format_incident
+from ltps.analysis.phases.table import PhaseTable
+from ltps.analysis.row_locality import RemoteShare
 from ltps.analysis.series import Quantiles, divide_or_zero
 from ltps.analysis.status import (
     JobState,
@@ -107,8 +109,10 @@ class JobReport(msgspec.Struct):
     partition_batches: list[BatchCounts]
     site_batches: list[BatchCounts]
     notices: list[str]
+    remote_rows: list[RemoteShare]
     overlap: str | None = None
     """How much computation hid the exchange of rows, and what prevented more."""
+    phases: PhaseTable | None = None
     model_path: str | None = None
     best_checkpoint: BestCheckpointReport | None = None
 
@@ -206,6 +210,7 @@ def build_report(
         incidents=incidents,
         usage=usage,
         notices=[notice.message for notice in summary.notices],
+        remote_rows=summary.row_locality.list_shares(),
         start_time=start_time,
         duration_s=end_time - (start_time or 0.0),
         recomputed_step_count=count_recomputed_steps(summary),

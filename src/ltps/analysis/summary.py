@@ -31,6 +31,7 @@ from ltps.analysis.overlap import OverlapSummary
 from ltps.analysis.pauses import Pauses, SlowStep
 from ltps.analysis.records import Header, get_script_ms, parse_node_index, parse_record
 from ltps.analysis.restore_discards import RestoreDiscards
+from ltps.analysis.row_locality import RowLocality
 from ltps.analysis.series import (
     DurationHistogram,
     StepSeries,
@@ -129,6 +130,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     step_history: StepHistory = field(default_factory=StepHistory)
     step_samples: StepSamples = field(default_factory=StepSamples)
     overlap: OverlapSummary = field(default_factory=OverlapSummary)
+    row_locality: RowLocality = field(default_factory=RowLocality)
 
     def get_setting(self, section: str, key: str) -> Any:
         return self.config.get(section, {}).get(key)
@@ -254,7 +256,11 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self.scores_superseded_time = max(self.scores_superseded_time, header.time)
             case control_events.TrainingScriptChanged():
                 self.script_change_times.setdefault(event.best_step, header.time)
-            case exchange_events.GradientForwarded() | exchange_events.AccountClosed():
+            case exchange_events.GradientForwarded():
+                self._add_account(process, event.generation, event.shard, event.account)
+                if header.node.startswith("server:"):
+                    self.row_locality.add_forwarded_step(header.site, event)
+            case exchange_events.AccountClosed():
                 self._add_account(process, event.generation, event.shard, event.account)
             case exchange_events.StepDelayed() if event.hop != "relay":
                 self.delayed_steps.add(event.generation, event.step)
@@ -312,6 +318,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                     busy_ms = 0 if header.node.startswith("worker:") else event.busy_ms
                     stall = (header.node, event.duration_ms + busy_ms)
                     self.step_samples.add_stall(process.generation, process.step, *stall)
+            case control_events.ClockCompared():
+                process.add_clock_sample(event)
             case control_events.ProcessStarted():
                 process.started = event
             case _:

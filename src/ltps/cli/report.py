@@ -1,13 +1,18 @@
 """`ltps report`."""
 
 import contextlib
+import sys
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from rich.console import Console
 
+from ltps.analysis.phases.rendering import render_phases
+from ltps.analysis.phases.table import build_phase_table
 from ltps.analysis.report import JobReport, build_report, read_best_checkpoint
+from ltps.analysis.row_locality import describe_remote_rows
 from ltps.analysis.status import has_live_process
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
@@ -21,6 +26,8 @@ from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME
 from ltps.logs.event_log import read_events
 from ltps.tensors.safetensors_header import InvalidHeaderError, read_header
+
+PIPED_WIDTH = 160
 
 
 def write_report(
@@ -39,12 +46,21 @@ def write_report(
             "--check", help="Exit with 1 unless the job has finished with the verdict `good`."
         ),
     ] = False,
+    phases: Annotated[
+        bool, typer.Option("--phases", help="Print only the phases of the last steps.")
+    ] = False,
 ) -> None:
     """Write a self-contained HTML report with a verdict, or print its figures as JSON."""
+    if phases and (check or output_file):
+        raise ConfigError("--phases cannot be combined with --check or --output-file")
     summary = load_summary(output_directory)
+    if phases:
+        _print_phases(output_directory, summary, as_json)
+        return
     verification = verify_records(read_events(output_directory)) if verify else None
     best = read_best_checkpoint(output_directory)
     report = build_report(summary, has_live_process(summary), verification, best)
+    report.phases = build_phase_table(output_directory, summary)
     _add_model_path(report, output_directory.resolve())
     if check and report.state == "finished":
         _check_model(report, summary, output_directory, best.step if best else None)
@@ -66,6 +82,18 @@ def write_report(
                 print_line(f"warning: cannot write the HTML report: {error}")
     if check and (report.verdict.level, report.state) != ("good", "finished"):
         raise typer.Exit(1)
+
+
+def _print_phases(output_directory: Path, summary: JobSummary, as_json: bool) -> None:
+    if (table := build_phase_table(output_directory, summary)) is None:
+        raise ConfigError(f"the logs in {output_directory} have the phases of fewer than 2 steps")
+    shares = summary.row_locality.list_shares()
+    if as_json:
+        print_json({"phases": table, "remote_rows": shares})
+        return
+    Console(width=None if sys.stdout.isatty() else PIPED_WIDTH).print(render_phases(table))
+    if shares:
+        print_line(f"Remote rows: {describe_remote_rows(shares)}")
 
 
 def _write_html(

@@ -156,6 +156,8 @@ class HeartbeatReply(Message, frozen=True):
     version: str = "0.2.0 or older"
     leader_index: int = 0
     leader_site: str = ""
+    leader_monotonic: float = 0.0
+    """Unlike `leader_time`, it also counts the time for which the leader did not run."""
 
 
 class SessionProbe(Message, frozen=True):

@@ -7,6 +7,7 @@ from ltps import __version__
 from ltps.checkpoint.format import compute_checksum
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
+from ltps.control.clock_offset import ClockOffsetEstimator
 from ltps.control.load_sampler import LoadSampler
 from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
@@ -50,6 +51,7 @@ class SessionNode:
         self._slot = messages.Slot(context.host_id, role, context.local_index)
         self._is_collector = is_collector
         self._clock = ActiveClock(context.config.cluster)
+        self._clock_offset = ClockOffsetEstimator(context.events)
         self._reachability = ReachabilityMonitor(context.network, self._clock)
         self._load = LoadSampler(context, is_server=role == "server")
         self._assignments = AssignmentDecoder()
@@ -79,7 +81,7 @@ class SessionNode:
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         self._clock.advance(now)
         if isinstance(message, messages.HeartbeatReply):
-            self._handle_reply(source, message)
+            self._handle_reply(source, message, now)
         elif isinstance(message, messages.MetadataUnavailable):
             self._metadata_error = message.reason
         elif isinstance(message, messages.ReachabilityProbe):
@@ -100,13 +102,13 @@ class SessionNode:
                 self._load.add_sample(
                     now, self._peers, self._assignments.workers, self._is_disk_busy()
                 )
-            self._send_heartbeat()
+            self._send_heartbeat(now)
             self._reachability.send_probes()
             self._check_leader_timeout()
             self._handle_tick()
         elif not self._generation and self._count_probed_servers() > self._reported_server_count:
             self._idle_tick_count = 0  # A generation may be waiting for this report.
-            self._send_heartbeat()
+            self._send_heartbeat(now)
         return self._next_tick
 
     def _handle_leader_message(self, message: Message) -> None:
@@ -189,13 +191,14 @@ class SessionNode:
     def _count_probed_servers(self) -> int:
         return 0 if self._network.count_pending_probes() else self._probed_server_count
 
-    def _send_heartbeat(self) -> None:
+    def _send_heartbeat(self, now: float) -> None:
         is_answered = self._is_registered and self._reply.sequence == self._sequence
         if is_answered and self._idle_tick_count:
             self._idle_tick_count -= 1
             return
         self._idle_tick_count = self._clock.get_idle_tick_count(self._slot.role)
         self._sequence += 1
+        self._clock_offset.record_heartbeat(self._sequence, now)
         self._reported_server_count = self._count_probed_servers()
         heartbeat = messages.Heartbeat(
             sequence=self._sequence,
@@ -225,13 +228,15 @@ class SessionNode:
             for address in list(self._context.coordinator_addresses) * copy_count:
                 self._network.send_unreliable(address, heartbeat)
 
-    def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply) -> None:
+    def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply, now: float) -> None:
         if reply.sequence <= self._reply.sequence or self._is_refused:
             return
         is_new_term = (source, reply.term) != (self._leader, self._reply.term)
         if is_new_term and self._sequence - reply.sequence > HEARTBEATS_PER_TIMEOUT:
             return
         self._log_leader_absence(is_new_term)
+        if self._generation:
+            self._clock_offset.record_reply(reply.sequence, reply.term, reply.leader_monotonic, now)
         self._leader, self._reply, self._reply_time = source, reply, self._clock.now
         self._metadata_error = None
         if self._is_registered and not is_new_term:

@@ -97,6 +97,7 @@ class Coordinator:
                 version=__version__,
                 leader_index=self.identity.index,
                 leader_site=self.identity.site,
+                leader_monotonic=now,
             )
             self._context.network.send_unreliable(source, reply)
 

@@ -81,6 +81,16 @@ class LeaderRegained(Event, tag="leader_regained"):
     is_new_term: bool
 
 
+class ClockCompared(Event, tag="clock_compared"):
+    """From the heartbeats since the previous such event."""
+
+    term: int
+    """Identifies the leader."""
+    offset_s: float
+    """The leader's `monotonic` less this process's."""
+    max_error_ms: float
+
+
 class GenerationStarted(Event, tag="generation_started"):
     generation: int
     first_step: int

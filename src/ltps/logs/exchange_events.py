@@ -106,6 +106,11 @@ class StepClosed(Event, tag="step_closed"):
     """How long after the close the private stage ended, if the step had one."""
     dense_stage_ms: float | None = None
     """How long before the close the rows had closed, if the dense gradients followed them."""
+    close_time: float | None = None
+    """The `monotonic` at which the shared rows and all tiles had closed."""
+    first_tile_ms: float | None = None
+    last_tile_ms: float | None = None
+    """How long before the close the first tile, and all tiles, had closed."""
     served_shard_count: int = 1
     """The shards for which an aggregator's sum has rows."""
 
@@ -162,6 +167,20 @@ class GradientAccount(msgspec.Struct):
     """No pending block has an earlier origin step, so a killed process loses no earlier one."""
 
 
+class WorkerPhases(msgspec.Struct, omit_defaults=True):
+    """How many milliseconds before the end of a step's push each earlier phase had ended."""
+
+    push_time: float
+    """The `monotonic` of that end."""
+    data: float | None = None
+    """The script had loaded its batches, and asked for the parameters."""
+    rows: float | None = None
+    first_tile: float | None = None
+    last_tile: float | None = None
+    start: float | None = None
+    row_push: float | None = None
+
+
 class WorkerStep(Event, tag="worker_step"):
     """A worker pushed its gradient for `step`."""
 
@@ -185,6 +204,9 @@ class WorkerStep(Event, tag="worker_step"):
     """The shard whose dense parameters ended the wait for this step, if there was one."""
     needs_complete_steps: bool = False
     """Whether the optimizers let no step omit a worker."""
+    loading_ms: float = 0.0
+    """The part of `script_ms` in which the script waited for its data source."""
+    phases: WorkerPhases | None = None
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):
@@ -194,6 +216,10 @@ class GradientForwarded(Event, tag="gradient_forwarded"):
     shard: int
     step: int
     account: GradientAccount
+    table_row_count: int = 0
+    """The gradient rows of tables that it has sent since its previous such event."""
+    remote_row_count: int = 0
+    """Those of them whose receiver is in another site."""
 
 
 class AccountClosed(Event, tag="account_closed"):

@@ -10,6 +10,7 @@ import functools
 import gzip
 import os
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 from ltps.file_sync import sync_path
@@ -37,6 +38,7 @@ _PER_STEP_PREFIXES = tuple(
         b"peer_unresponsive",
         b"peer_responsive",
         b"leader_regained",
+        b"clock_compared",
         b"worker_inactive",
         b"metrics",
     )
@@ -93,6 +95,11 @@ def _read_tail(path: Path, offset: int) -> bytes:
 def find_tail_start(directory: Path) -> int:
     """Return the first sequence number of the last two segments."""
     return min((start for start, _ in _list_segments(directory)[-2:]), default=0)
+
+
+def iterate_lines_backwards(directory: Path) -> Iterator[bytes]:
+    for start, _ in reversed(_list_segments(directory)):
+        yield from reversed(SegmentReader(directory, start - 1).read_lines())
 
 
 def sync_log(directory: Path) -> None:

@@ -283,6 +283,7 @@ class WorkerClient:
                 norm_limit=norm_limit,
                 awaits_all_workers=awaits_all_workers,
                 script_s=self.script_clock.pop_elapsed_time(),
+                loading_s=self.script_clock.pop_loading_time(),
             )
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.

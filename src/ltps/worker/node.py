@@ -183,6 +183,8 @@ class WorkerNode:
             on_ready(step_start)
             return None
 
+        if plane := self._data_plane:
+            plane.phases.end_phase(plane.step, "data")
         self._operation = try_begin
 
     def has_dense_rows(self, rows: range) -> bool:
@@ -333,6 +335,7 @@ class WorkerNode:
         norm_limit: tuple[float, float] | None = None,
         awaits_all_workers: bool = False,
         script_s: float | None = None,
+        loading_s: float = 0.0,
     ) -> None:
         plane = self._get_caller_data_plane()
         if script_s is not None:  # The new generation has waited for an interrupted step too.
@@ -341,7 +344,7 @@ class WorkerNode:
         if plane:
             self.control.enter_generation()
             plane.script_s, plane.idle_step_count = script_s, self.control.idle_step_count
-            partition = self.get_partition(plane.step)
+            plane.loading_s, partition = loading_s, self.get_partition(plane.step)
             plane.push_gradient(
                 gradient,
                 hyperparameters,

@@ -20,7 +20,7 @@ class ScriptClock:
         self._cpu_clock_id = time.CLOCK_PROCESS_CPUTIME_ID
         self._sample = (0, 0.0, 0.0)
         """The sum of those counts, the CPU time and the time of the latest `poll_activity`."""
-        self._elapsed_s = 0.0
+        self._elapsed_s = self._loading_s = 0.0
         self._resume_time: float | None = None
         self._pause_depth = 0
 
@@ -50,6 +50,19 @@ class ScriptClock:
         finally:
             self._pause_depth -= 1
             self._resume_time = time.monotonic()
+
+    @contextlib.contextmanager
+    def measure_loading(self) -> Iterator[None]:
+        """Count a call of the script's data source."""
+        start_time = time.monotonic()
+        try:
+            yield
+        finally:
+            self._loading_s += time.monotonic() - start_time
+
+    def pop_loading_time(self) -> float:
+        loading_s, self._loading_s = self._loading_s, 0.0
+        return loading_s
 
     def pop_elapsed_time(self) -> float:
         """Return the seconds since the previous call. Call it inside `exclude_time`."""

@@ -8,6 +8,7 @@ from ltps.logs.exchange_events import (
     DiscardReason,
     GradientAccount,
     GradientDiscarded,
+    GradientForwarded,
 )
 
 
@@ -20,6 +21,7 @@ class Account:
         self._initial_counts = context.flows.get_sent_counts()
         self._pending: dict[int, tuple[int, int]] = {}
         """By step: the numbers of rows and of chunks."""
+        self._table_row_count = self._remote_row_count = 0
 
     def record_message(self, step: int, row_count: int, chunk_count: int) -> None:
         self._totals.computed += row_count
@@ -27,6 +29,16 @@ class Account:
         self._totals.sent_chunk_count += chunk_count
         counts = self._pending.get(step, (0, 0))
         self._pending[step] = counts[0] + row_count, counts[1] + chunk_count
+
+    def record_table_rows(self, receiver_site: str, row_count: int) -> None:
+        self._table_row_count += row_count
+        self._remote_row_count += row_count * (receiver_site != self._context.identity.site)
+
+    def log_forwarded_step(self, shard: int, step: int, settled_step: int) -> None:
+        counts = self._table_row_count, self._remote_row_count
+        self._table_row_count = self._remote_row_count = 0
+        context, totals = self._context, self.settle_steps(settled_step)
+        context.events.emit(GradientForwarded(context.generation, shard, step, totals, *counts))
 
     def discard_rows(self, shard: int | None, step: int, reason: DiscardReason, count: int) -> None:
         context = self._context

@@ -225,6 +225,8 @@ class Upstream:
                 content = rounder.encode_rows(rows, positions)
             payload = self._send_payload(connection, header, priority, content)
             self.account.record_message(step, len(positions), self._context.count_chunks(payload))
+            if bucket not in self.tiles:
+                self.account.record_table_rows(connection.peer.site, len(positions))
 
     def _take_planned_rows(
         self, connection: _Connection, bucket: int, rows: Rows

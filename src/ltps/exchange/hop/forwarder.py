@@ -26,7 +26,7 @@ from ltps.exchange.wire.payloads import (
 )
 from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import Peer, PeerId
-from ltps.logs.exchange_events import DiscardReason, GradientForwarded, WorkerDropped
+from ltps.logs.exchange_events import DiscardReason, WorkerDropped
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 
 MAX_PRIVATE_DELAY_S = 1.0
@@ -345,13 +345,12 @@ class Forwarder(Hop):
         self.upstream.send_gradient(step, bucket, rows, description, provenance)
 
     def _log_closed_steps(self, now: float) -> None:
-        context, steps, shard = self._context, self._inbox.steps, self._log.shards[0]
+        steps, shard = self._inbox.steps, self._log.shards[0]
         while True:
             inbox = steps.get(step := self._unlogged_step)
             if inbox and not inbox.open_count:
                 self._log_step(inbox, now)
-                account = self.upstream.account.settle_steps(self._get_settled_step())
-                context.events.emit(GradientForwarded(context.generation, shard, step, account))
+                self.upstream.account.log_forwarded_step(shard, step, self._get_settled_step())
             elif (
                 step >= self.upstream.dense_version
                 or self.roster.get_due_clients(step)

@@ -137,6 +137,8 @@ class Hop(abc.ABC):
             self._scan_time = min(self._scan_time, retry_time)
         elif not gathering.inbox.open_critical_count:
             self._scan_time = min(self._scan_time, self._rule.timer.expiry_time)
+        if retry_time is None:
+            self._log.record_bucket_close(gathering.step, gathering.bucket, now)
         return retry_time is None
 
     def _take_parts(self, gathering: Gathering) -> list[Part]:

@@ -10,6 +10,7 @@ from ltps.exchange.context import Context
 from ltps.exchange.hop.inbox import Part, StepInbox
 from ltps.exchange.hop.link_monitor import LinkMonitor
 from ltps.exchange.hop.roster import Client, list_worker_names
+from ltps.exchange.wire.payloads import FIRST_TILE, SHARED
 from ltps.logs.exchange_events import (
     DelayCause,
     DiscardReason,
@@ -46,6 +47,7 @@ class _Record:
     delays: dict[tuple[str, DelayCause], set[str]] = field(default_factory=dict)
     interval_ms: float | None = None
     close_time: float = 0.0
+    bucket_close_times: dict[int, float] = field(default_factory=dict)
     arrivals: list[tuple[float, str]] = field(default_factory=list)
 
     def get_site(self, site: str) -> SiteCounts:
@@ -91,6 +93,9 @@ class StepLog:
     def record_quorum(self, step: int, site: str, fraction: float, names: list[str]) -> None:
         counts = self._records[step].get_site(site)
         counts.omitted_worker_fraction, counts.omitted_senders = round(fraction, 5), names
+
+    def record_bucket_close(self, step: int, bucket: int, now: float) -> None:
+        self._records[step].bucket_close_times[bucket] = now
 
     def record_critical_close(
         self, inbox: StepInbox, interval_ms: float | None, now: float
@@ -154,19 +159,30 @@ class StepLog:
             estimate_ratio=estimate_ratio,
             served_shard_count=self.served_shard_count,
         )
-        if arrivals := record.arrivals:
-            event.first_message_ms, event.median_message_ms, event.last_message_ms = (
-                round(1000 * (record.close_time - arrivals[index][0]), 2)
-                for index in (0, len(arrivals) // 2, -1)
-            )
-            event.last_sender = arrivals[-1][1]
-        if context.topology.has_tables and record.arrivals:
-            event.private_stage_ms = round(1000 * (now - record.close_time), 2)
+        if record.arrivals:
+            self._add_times(event, record, now)
         context.events.emit(event)
         for shard in self.shards[1:]:
             context.events.emit(
                 msgspec.structs.replace(event, shard=shard, messages=[], summed_chunk_count=0)
             )
+
+    def _add_times(self, event: StepClosed, record: _Record, now: float) -> None:
+        def measure_lead_ms(time: float) -> float:
+            return round(1000 * (record.close_time - time), 2)
+
+        arrivals, times = record.arrivals, record.bucket_close_times
+        event.first_message_ms, event.median_message_ms, event.last_message_ms = (
+            measure_lead_ms(arrivals[index][0]) for index in (0, len(arrivals) // 2, -1)
+        )
+        event.last_sender, event.close_time = arrivals[-1][1], round(record.close_time, 4)
+        event.first_tile_ms = measure_lead_ms(times[FIRST_TILE])
+        event.last_tile_ms = measure_lead_ms(
+            max(map(times.__getitem__, self._context.topology.tiles))
+        )
+        if SHARED in times:
+            event.dense_stage_ms = measure_lead_ms(times[SHARED]) or None
+            event.private_stage_ms = round(1000 * (now - record.close_time), 2)
 
     def close(self, reason: DiscardReason) -> None:
         """Record that messages were summed which no step's event lists."""

@@ -29,6 +29,7 @@ from ltps.exchange.wire.payloads import (
 )
 from ltps.exchange.worker.gradient import Gradient
 from ltps.exchange.worker.gradient_buckets import CheckedGradient, DenseTiles, split_table_rows
+from ltps.exchange.worker.phase_log import PhaseLog
 from ltps.exchange.worker.reads import DenseReads, RowLookup, TableReads
 from ltps.flow.interfaces import Payload
 from ltps.link.interfaces import Message, PeerId
@@ -81,6 +82,9 @@ class WorkerExchange:
         self.wait_s = 0.0
         self.script_s: float | None = None
         """The time in the user's script since the previous push, if the caller measures it."""
+        self.loading_s = 0.0
+        """The part of `script_s` in which the script waited for data."""
+        self.phases = PhaseLog()
 
     @property
     def step(self) -> int:
@@ -122,12 +126,18 @@ class WorkerExchange:
             return
         header, values = payloads.read_payload(payload)
         if isinstance(header, Reply):
-            self._upstream.handle_reply(source, header, values)
+            plan = self._upstream.handle_reply(source, header, values)
+            if plan and header.stage == payloads.Stage.FINAL:
+                self.phases.end_phase(plan.step, "rows")
         elif isinstance(header, TileValues) and self._upstream.handle_tile(source, header, values):
             self.dense_reads.handle_tile(header.bucket)
+            if header.bucket == FIRST_TILE:
+                self.phases.end_phase(header.version, "first_tile")
+            self.phases.end_phase(header.version, "last_tile")
 
     def send_pending(self, now: float) -> float:
         """Call this at the end of every poll. Return the time of the next one."""
+        self.phases.assign_time(now)
         empty_stop_step = 0 if self._is_initial else self._member.first_step or 0
         announced = self._member, int(min(empty_stop_step, self._empty_step_limit))
         if announced != self._announced:
@@ -159,6 +169,7 @@ class WorkerExchange:
     def start_step(self, dense: Values) -> dict[str, RowLookup]:
         """Write the dense parameters, now or as they arrive, and return the prefetched rows."""
         self.dense_reads.begin_read(dense, self.step)
+        self.phases.end_phase(self.step, "start")
         if (source := self._upstream.last_source) and source.role == "server" and self.wait_s:
             self._last_shard = self.context.assignment.shard_servers.index(source)
         return self._tables.copy_lookups(self.step)
@@ -213,6 +224,7 @@ class WorkerExchange:
             self._tables.send_requests(step, math.inf)
             shared, private = split_table_rows(layout, self._plans[step], gradient.tables)
             self._upstream.send_gradient(step, SHARED, shared, description, self._provenance)
+            self.phases.end_phase(step, "row_push")
             self._unsent_private = step, private, description
             if description.is_urgent or context.relay:  # A relay delays the private rows itself.
                 self._send_private_rows()
@@ -274,6 +286,8 @@ class WorkerExchange:
                 script_ms=None if self.script_s is None else round(self.script_s * 1000, 3),
                 last_shard=self._last_shard,
                 needs_complete_steps=self._needs_complete_steps,
+                loading_ms=round(self.loading_s * 1000, 3),
+                phases=self.phases.take_phases(step, now),
             )
         )
         self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None

@@ -190,6 +190,7 @@ class FunctionSource:
         if step > 0 and not self._signals.is_end_suspect():  # At 0, this host may lack the data.
             self._client.events.emit(PartitionEnded(partition, step))
 
+    @WorkerClient.script_clock.measure_loading()
     def _call_function(self, partition: int, step: int) -> Any:
         if self._uncopied_key:
             self._batches.pop(self._uncopied_key, None)

@@ -13,6 +13,7 @@ from ltps.torch.data.loader_adapter import LoaderAdapter
 from ltps.torch.data.loader_cursor import Cursor, ReadRecord, SourceRead
 from ltps.torch.data.loader_replay import PassReplay
 from ltps.torch.restore.random_state import States, select_changed
+from ltps.worker.client import WorkerClient
 
 
 class _Read(NamedTuple):
@@ -219,6 +220,7 @@ class EpochReader:
         start_state = cursor.last_read.start_state if cursor.last_read else cursor.source_state
         return SourceRead(start_state, self._source_state, states, compute_field_crcs(result.value))
 
+    @WorkerClient.script_clock.measure_loading()
     def _load_batch(self, iterator: Iterator[Any]) -> Batch | Exception | None:
         """Return None if a stop signal may have affected the result."""
         adapter = self._adapter

@@ -1,0 +1,1 @@
+"""When the machines ended each phase of a job's last steps, on one time axis."""
