@@ -10,7 +10,6 @@ import pytest
 from ltps.analysis.phases.table import PhaseTable, build_phase_table
 from ltps.analysis.row_locality import RemoteShare, RowLocality
 from ltps.analysis.summary_file import load_summary
-from ltps.link.transport.faults_file import FaultRule
 from ltps.logs.exchange_events import GradientAccount, GradientForwarded
 from ltps.logs.link_events import TransportCounters
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
@@ -18,6 +17,7 @@ from ltps.simulation.training_script import TrainingScript
 from ltps.simulation.workload import WorkloadOptions
 from tests.analysis.synthetic_job import SyntheticJob, summarize_records, write_logs
 from tests.support.jobs import run_ltps
+from tests.support.scripts import SCRIPT_HEADER, SINGLE_WORKER
 
 SETTINGS = {"cluster.worker_count": 6, "job.step_count": 70, "transport.host_relay": True}
 
@@ -42,7 +42,7 @@ def get_ends(table: PhaseTable) -> dict[str, float]:
 
 @pytest.fixture(scope="module")
 def records() -> list[dict]:
-    return simulate_job(rules=[FaultRule(scope="inter_site", delay_ms=10)])
+    return simulate_job(inter_site_delay_s=0.0105)
 
 
 def test_phases_follow_the_path_of_the_gradient(tmp_path, records):
@@ -91,8 +91,8 @@ def test_slow_worker_is_last(tmp_path, monkeypatch):
     phases = {phase.name: phase for phase in build_table(tmp_path, records).phases_ms}
     computation = phases["worker has computed"]
     assert computation.max - computation.p50 == pytest.approx(80, abs=8)
-    assert computation.last_nodes == {"host-2": 20}
-    assert phases["relay has closed the last tile"].last_nodes == {"relay:4 on host-2": 20}
+    assert computation.last_nodes == {"127.0.0.3": 20}
+    assert phases["relay has closed the last tile"].last_nodes == {"relay:4 on 127.0.0.3": 20}
 
 
 def test_table_covers_the_last_steps_across_a_rollback(tmp_path, monkeypatch):
@@ -109,7 +109,7 @@ def test_table_covers_the_last_steps_across_a_rollback(tmp_path, monkeypatch):
 def test_usage_is_the_increase_of_the_counters_per_step(tmp_path, records):
     edited = []
     for record in records:
-        edited.append(record)
+        edited += [] if record["event"] == "transport_counters" else [record]
         if record["event"] == "worker_step" and (step := record["step"]) % 10 == 5:
             factor = 2 if record["node"] == "worker:3" else 1
             counters = TransportCounters(
@@ -133,8 +133,8 @@ def test_usage_is_the_increase_of_the_counters_per_step(tmp_path, records):
 def test_logs_without_phases_give_a_message(tmp_path):
     write_logs(tmp_path, SyntheticJob(step_count=5).generate_records())
     assert json.loads(run_ltps("report", tmp_path, "--json").stdout)["phases"] is None
-    result = run_ltps("report", tmp_path, "--phases", check=False)
-    assert result.returncode == 2 and "fewer than 2 steps" in result.stderr
+    result = run_ltps("report", tmp_path, "--phases", expected_exit_code=2)
+    assert "fewer than 2 steps" in result.stderr
 
 
 def test_remote_share_of_hashed_rows(records):
@@ -149,3 +149,25 @@ def test_remote_share_has_the_first_step_and_the_last_steps():
         event = GradientForwarded(1, 0, step, GradientAccount(), 200, 140 - step)
         locality.add_forwarded_step("a", event)
     assert locality.list_shares() == [RemoteShare("a", 0.7, 43 / 200)]
+
+
+SLOW_DATA_SCRIPT = """
+def load_batch(partition, step):
+    time.sleep(0.06)
+    return torch.ones(2)
+
+model = nn.Linear(2, 1)
+with Trainer(model, SGD(model.parameters(), lr=0.01)) as trainer:
+    for batch in trainer.iterate_batches(load_batch):
+        time.sleep(0.2)
+        trainer.minimize_loss(model(batch).sum())
+"""
+
+
+def test_wait_for_data_is_separate_from_computation(jobs):
+    settings = SINGLE_WORKER | {"job.step_count": 8}
+    job = jobs.run_job(jobs.write_job(SCRIPT_HEADER + SLOW_DATA_SCRIPT, settings))
+    table = json.loads(run_ltps("report", job.output_directory, "--phases", "--json").stdout)
+    times = {item["name"]: item["p50"] for item in table["phases"]["worker_times_ms"]}
+    assert 60 <= times["script: waiting for data"] < 200 <= times["script: computing"]
+    assert times["script: computing"] <= times["script"] - 60
