@@ -52,8 +52,10 @@ class SimulationResult:
     """The counters of the oracle and of the fault layer."""
     duration_s: float
 
-    def get_records(self, tag: str) -> list[dict[str, Any]]:
-        return [record for record in self.records if record["event"] == tag]
+    def get_records(self, tag: str, **fields: Any) -> list[dict[str, Any]]:
+        """Return the events with `tag` and the given field values."""
+        expected = {"event": tag, **fields}.items()
+        return [record for record in self.records if expected <= record.items()]
 
 
 class Simulation:
