@@ -1,15 +1,15 @@
 """A worker that restarts too late to compute another step, on the simulated clock."""
 
 from ltps.analysis.status import count_batches, count_skipped_batches
-from ltps.coordinator.readers import ReaderTracker
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from tests.analysis.synthetic_job import summarize_records
+from tests.simulation.support import replace_first_steps
 
 STEP_COUNT = 8
 
 
 def test_report_counts_the_batches_of_a_worker_that_rejoins_after_the_last_step(monkeypatch):
-    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", lambda self: {1: STEP_COUNT})
+    replace_first_steps(monkeypatch, lambda offer: STEP_COUNT)
     settings = {"job.step_count": STEP_COUNT, "sync.loss_limit": 0.6, "data.scope": "worker"}
     faults = [Fault("kill", "worker:1", delay_s=0.1)]
     result = run_scenario(Scenario(config=create_config(settings), faults=faults))

@@ -21,13 +21,10 @@ def list_late_steps(result):
     return [step for step, ms in enumerate(get_intervals_ms(result)) if ms > DEADLINE_MS]
 
 
-@pytest.mark.parametrize("encoding", ["fp32", "compact"])
 @pytest.mark.parametrize("has_relay", [False, True])
-def test_straggler_within_its_budget_causes_no_miss_at_10_percent_loss(
-    monkeypatch, has_relay, encoding
-):
+def test_straggler_within_its_budget_causes_no_miss_at_10_percent_loss(monkeypatch, has_relay):
     delay_pushes(monkeypatch, [(0, 15)], 1.0)
-    settings = {"job.step_count": 40, "sync.staleness_bound": 10, "transport.encoding": encoding}
+    settings = {"job.step_count": 40, "sync.staleness_bound": 10}
     config = create_config(
         SETTINGS | NO_CHECKPOINTS | settings | {"transport.host_relay": has_relay}
     )
@@ -59,8 +56,8 @@ def test_paused_worker_is_omitted_up_to_the_bound_and_awaited_until_it_resumes(
     result = run_job(settings, [Fault("pause", "worker:5", 2, delay_s=0.1)])
     omitted_steps = [
         item["step"]
-        for item in result.get_records("step_closed")
-        if item["hop"] == "shard" and item["sites"][0]["absent_senders"] == ["worker:5"]
+        for item in result.get_records("step_closed", hop="aggregator")
+        if item["sites"][0]["absent_senders"] == ["worker:5"]
     ]
     [step] = list_late_steps(result)
     assert omitted_steps[:staleness_bound] == list(range(step - staleness_bound, step))

@@ -14,6 +14,7 @@ from ltps.simulation import (
 )
 from ltps.simulation.__main__ import run_seed
 from ltps.simulation.handover_generator import generate_handover_scenario
+from tests.simulation.support import replace_first_steps
 from tests.simulation.test_miss_causes import (
     NO_CHECKPOINTS,
     SETTINGS,
@@ -28,7 +29,7 @@ HANDOVER = {"cluster.server_count": 3, "sync.step_deadline_ms": 100}
 
 
 def find_longest_step(result):
-    closed_steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
+    closed_steps = result.get_records("step_closed", hop="shard")
     return max(closed_steps, key=lambda item: item["interval_ms"] or 0)
 
 
@@ -98,8 +99,8 @@ def test_lost_worker_does_not_explain_a_withheld_eviction(monkeypatch):
 
 def test_lost_server_explains_only_its_detection():
     result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
-    closed = [item for item in result.get_records("step_closed") if item["step"] == 6]
-    aggregated, applied = sorted(closed, key=lambda item: item["hop"])
+    [applied] = result.get_records("step_closed", hop="shard", step=6)
+    [aggregated] = result.get_records("step_closed", node="server:1", step=6)
     records = [
         item
         for item in result.records
@@ -117,7 +118,7 @@ def test_lost_server_explains_only_its_detection():
 def test_network_fault_explains_no_stall(rule):
     config = create_config(SETTINGS | NO_CHECKPOINTS | {"job.step_count": 100})
     result = run_scenario(Scenario(config=config, rules=[rule]))
-    record = result.get_records("step_closed")[50]
+    record = result.get_records("step_closed", hop="shard")[50]
     record["interval_ms"] = 700.0
     assert not verify_records(result.records).violations
     record["interval_ms"] = 30_000.0
@@ -125,7 +126,7 @@ def test_network_fault_explains_no_stall(rule):
 
 
 def test_absent_worker_explains_an_empty_step_only_until_its_return(monkeypatch):
-    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", lambda self: {0: 13})
+    replace_first_steps(monkeypatch, lambda offer: 13)
     faults = [Fault("kill", "worker:0", 2)]
     result = run_job({"job.step_count": None}, faults, stop_steps=(8, 12, 12, 12, 12, 12))
     assert_longer_miss_is_unexplained(result, 3000)
@@ -139,7 +140,7 @@ def test_one_delay_explains_one_miss(monkeypatch, cause, offset):
     faults = [Fault("pause", "server:0", 0.9, 0.3)] * (cause != "script")
     result = run_job(SMALL_SITE, faults, lag_factors={1: 1.1})
     record = find_longest_step(result)
-    neighbor = result.get_records("step_closed")[record["step"] + offset]
+    neighbor = result.get_records("step_closed", hop="shard")[record["step"] + offset]
     neighbor["interval_ms"] = record["interval_ms"]
     assert_unexplained_miss(max(record["step"], neighbor["step"]), result.records)
 
@@ -148,7 +149,7 @@ def test_hop_that_names_a_worker_within_its_budget_explains_nothing(monkeypatch)
     """The step was free to omit worker 1, and did."""
     delay_pushes(monkeypatch, [(1, 5)], 0.5)
     result = run_job(lag_factors={1: 1.1})
-    closed = result.get_records("step_closed")[5]
+    closed = result.get_records("step_closed", hop="shard")[5]
     closed["interval_ms"] = 550.0
     delay = {"event": "step_delayed", "source_site": "a", "cause": "computing_workers"}
     index = result.records.index(closed)

@@ -6,13 +6,13 @@ import msgspec
 import pytest
 
 from ltps.analysis.verification.verifier import verify_records
-from ltps.coordinator.readers import ReaderTracker
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
 from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.training_script import TrainingScript
+from tests.simulation.support import replace_first_steps
 
 SETTINGS = {
     "cluster.worker_count": 6,
@@ -71,8 +71,7 @@ def test_last_step_waits_for_a_paused_worker_until_its_eviction():
 
 
 def test_step_has_no_worker_while_the_only_unfinished_one_restarts(monkeypatch):
-    # As if a relay had left step 12 in doubt.
-    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", lambda self: {0: 13})
+    replace_first_steps(monkeypatch, lambda offer: 13)
     faults = [Fault("kill", "worker:0", 2)]
     result = run_job({"job.step_count": None}, faults, stop_steps=(8, 12, 12, 12, 12, 12))
     assert_cause(result, "no worker was left")
@@ -112,7 +111,7 @@ def delay_pushes(monkeypatch, worker_steps, duration_s=0.6):
 def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkeypatch):
     delay_pushes(monkeypatch, [(1, 5), (3, 6)])
     result = run_job({"sync.loss_limit": 0.125}, lag_factors={1: 1.1, 3: 1.1})
-    closed_steps = result.get_records("step_closed")
+    closed_steps = result.get_records("step_closed", hop="shard")
     closed_steps[6]["interval_ms"] = 1300.0
     assert_unexplained_miss(6, result.records)
     closed_steps[5]["interval_ms"] = 210.0  # As on a shard that closed step 5 without worker:1.
@@ -180,17 +179,16 @@ def test_last_step_waits_for_a_worker_that_catches_up_and_reads_rows_on_demand(m
 
 def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
     result = run_job(faults=[Fault("kill", "worker:0", 2)])
-    result.get_records("step_closed")[9].update(interval_ms=60_000.0, worker_count=0)
+    result.get_records("step_closed", hop="shard")[9].update(interval_ms=60_000.0, worker_count=0)
     assert_unexplained_miss(9, result.records)
 
 
 def test_late_private_message_that_two_receivers_accepted_is_a_violation():
     result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
-    for record in result.get_records("step_closed"):
-        if record["step"] == 6:
-            group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_private=True)
-            record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
-            record["summed_chunk_count"] += 1
+    for record in result.get_records("step_closed", hop="aggregator", step=6):
+        group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_private=True)
+        record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
+        record["summed_chunk_count"] += 1
     assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]
 
 
@@ -225,7 +223,7 @@ def test_finished_worker_does_not_count_toward_the_size_of_its_site(monkeypatch)
 def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
     result = run_job()
     records, durations_ms = result.records, {5: 600.0, 6: 300.0}
-    result.get_records("step_closed")[5]["interval_ms"] = 1150.0
+    result.get_records("step_closed", hop="shard")[5]["interval_ms"] = 1150.0
     steps = [item for item in result.get_records("worker_step") if item["step"] in durations_ms]
 
     def add_wait(step_record):

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import math
 
 import msgspec
 import pytest
@@ -12,11 +13,11 @@ from ltps.control.peer_list import AssignmentDecoder
 from ltps.control.reader_messages import PartitionsAssigned
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
-from ltps.coordinator.readers import ReaderTracker
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Simulation, WorkloadOptions
 from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.worker.control import WorkerControl
+from tests.simulation.support import create_step_kill, replace_first_steps, trigger_step_kill
 from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
 
 TOPOLOGIES = {
@@ -123,21 +124,30 @@ def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):
     assert_both_checkers_find_unread_partitions(create_second_loss(kind="kill"))
 
 
+def count_retained_batches(result, partition):
+    """Omit those that a rollback undid, which only a partial batch may cause."""
+    count, stop_step = 0, math.inf
+    for started in reversed(result.get_records("generation_started")):
+        generation = started["generation"]
+        assert generation == 1 or started["reason"].endswith(PARTIAL_BATCH_REASON)
+        pushes = result.get_records("worker_step", generation=generation, partition=partition)
+        count += sum(item["step"] < stop_step for item in pushes)
+        stop_step = min(stop_step, started["first_step"])
+    return count
+
+
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 @pytest.mark.parametrize("staleness_bound", [0, 8])
 def test_each_loss_skips_at_most_the_batch_in_progress(topology, staleness_bound):
     faults = [Fault("kill", "worker:0", 0.1, delay_s=0.4)] * 3
     settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
     result = run_to_end(create_simulation(faults, settings))
-    assert count_batches(result, 0) >= 57
-    assert count_batches(result, 1) == count_batches(result, 2) == 60
+    assert count_retained_batches(result, 0) >= 57
+    assert count_retained_batches(result, 1) == count_retained_batches(result, 2) == 60
 
 
 def test_checkers_find_a_second_skipped_batch(monkeypatch):
-    def list_late_steps(self):
-        return {index: step + 2 for index, step in self._fence_steps.items()}
-
-    monkeypatch.setattr(ReaderTracker, "list_open_fence_steps", list_late_steps)
+    replace_first_steps(monkeypatch, lambda offer: offer.first_step + 2)
     assert_both_checkers_find_unread_partitions(create_simulation([Fault("kill", "worker:0")]))
 
 
@@ -151,11 +161,7 @@ def assert_wait_skips_no_batch(result, generation_count):
     assert steps == list(range(60))
 
 
-KILL_DELAYS_S = {True: 0.1, False: 0.11}
-"""By `is_partial`: the worker is killed during a push, or between two pushes."""
-
-
-@pytest.mark.parametrize("is_partial", KILL_DELAYS_S)
+@pytest.mark.parametrize("is_partial", [True, False])
 @pytest.mark.parametrize("scope", ["worker", "site"])
 @pytest.mark.parametrize(
     "fault",
@@ -163,9 +169,10 @@ KILL_DELAYS_S = {True: 0.1, False: 0.11}
     ids=["leaders", "aggregators"],
 )
 def test_other_failures_during_a_wait_skip_no_batch(scope, fault, is_partial):
-    faults = [Fault("kill", "worker:2", 3, KILL_DELAYS_S[is_partial]), fault, fault, fault]
+    faults = [create_step_kill("worker:2", 3), fault, fault, fault]
     settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
-    result = run_to_end(create_simulation(faults, settings | {"sync.staleness_bound": 4}))
+    simulation = create_simulation(faults, settings | {"sync.staleness_bound": 4})
+    result = run_to_end(trigger_step_kill(simulation, is_partial))
     if is_partial:
         assert_wait_skips_no_batch(result, 2 if fault.target == "coordinator" else 5)
     elif fault.target == "coordinator":
@@ -177,12 +184,11 @@ def test_other_failures_during_a_wait_skip_no_batch(scope, fault, is_partial):
         assert [item["step"] for item in pushes if item["partition"] == 2] == list(range(60))
 
 
-@pytest.mark.parametrize("is_partial", KILL_DELAYS_S)
+@pytest.mark.parametrize("is_partial", [True, False])
 def test_drain_during_a_wait_skips_no_batch(is_partial):
-    kill = Fault("kill", "worker:2", 2, KILL_DELAYS_S[is_partial])
-    faults = [kill, Fault("drain", "server:0", delay_s=0.2)]
+    faults = [create_step_kill("worker:2", 2), Fault("drain", "server:0", delay_s=0.2)]
     settings = {"cluster.sites": ["a", "b"], "cluster.shard_count": 2}
-    result = run_to_end(create_simulation(faults, settings))
+    result = run_to_end(trigger_step_kill(create_simulation(faults, settings), is_partial))
     assert result.get_records("shard_activated")
     if is_partial:
         assert_wait_skips_no_batch(result, 2)

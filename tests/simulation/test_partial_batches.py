@@ -4,9 +4,10 @@ import pytest
 
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON, PartialBatchDetector
 from ltps.simulation import Fault, WorkloadOptions
+from tests.simulation.support import create_step_kill, trigger_step_kill
 from tests.simulation.test_reader_waits import create_simulation, run_to_end
 
-KILL = Fault("kill", "worker:2", 0.5, delay_s=0.1)
+KILL = create_step_kill("worker:2", 0.5)
 SETTINGS = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "sync.staleness_bound": 4}
 
 
@@ -19,12 +20,14 @@ def test_partial_batch_is_rolled_back_also_by_a_new_leader(leader_delay_s):
     faults = [KILL]
     if leader_delay_s:
         faults += [Fault("kill", "coordinator", 0.1, leader_delay_s, trigger_event="node_lost")]
-    assert len(list_rollback_reasons(run_to_end(create_simulation(faults, SETTINGS)))) == 1
+    simulation = trigger_step_kill(create_simulation(faults, SETTINGS), is_partial=True)
+    assert len(list_rollback_reasons(run_to_end(simulation))) == 1
 
 
 def test_oracle_finds_a_partial_batch(monkeypatch):
     monkeypatch.setattr(PartialBatchDetector, "handle_report", lambda *arguments: None)
-    violations = create_simulation([KILL], SETTINGS).run().violations
+    simulation = trigger_step_kill(create_simulation([KILL], SETTINGS), is_partial=True)
+    violations = simulation.run().violations
     assert any("has a part of the batch of worker:2" in item for item in violations)
 
 

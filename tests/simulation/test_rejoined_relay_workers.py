@@ -25,4 +25,9 @@ def test_step_waits_for_a_late_relay_that_a_worker_has_just_rejoined(monkeypatch
     closed_steps = run_to_end(simulation).get_records("step_closed")
     [closed] = [x for x in closed_steps if x["hop"] == "shard" and x["step"] in delayed_steps]
     assert closed["interval_ms"] > 600
-    assert not closed["sites"][0]["absent_senders"]
+    assert not any(
+        site["absent_senders"]
+        for item in closed_steps
+        if item["hop"] != "relay" and item["step"] in delayed_steps
+        for site in item["sites"]
+    )

@@ -89,7 +89,7 @@ def test_absent_worker_counts_by_its_share_of_a_small_message(loss_limit, is_omi
     result = run_to_end(
         Simulation(Scenario(config=create_config(SETTINGS | settings), faults=faults))
     )
-    steps = [item for item in result.get_records("step_closed") if item["hop"] == "shard"]
+    steps = result.get_records("step_closed", hop="aggregator")
     assert any(site["absent_senders"] for item in steps for site in item["sites"]) == is_omitted
 
 

@@ -293,8 +293,6 @@ class AssignmentChanged(Message, frozen=True):
     workers: PeerDelta
     unread_count: int | None = None
     """For servers. None keeps the previous value, which an earlier leader may have sent."""
-    fence_steps: dict[int, int] | None = None
-    """Adds to the earlier ones; see `Assignment`."""
     min_version: int = 0
     """Shards reach it with empty steps, since an admission needs it and no worker is left."""
     lost_workers: list[Peer] = msgspec.field(default_factory=list)
@@ -318,7 +316,7 @@ class AssignmentApplied(Message, frozen=True):
     highest_version: int
     """Of the server's shards."""
     fence_steps: dict[int, int]
-    """Those of this server's hops; see `Assignment`."""
+    """By worker index: follows the last step that its evicted processes may have delivered."""
 
 
 class DeliveriesReported(Message, frozen=True):

@@ -46,7 +46,6 @@ class AssignmentDecoder:
         self._unread_count = 0
         self._lost_workers: list[Peer] = []
         self._substitutes: dict[str, int] = {}
-        self._fence_steps: dict[int, int] = {}
 
     def apply_unread_count(self, change: UnreadCountChanged, assignment: Assignment) -> Assignment:
         self._set_unread_count(change.unread_count, change.lost_workers, {})
@@ -66,11 +65,9 @@ class AssignmentDecoder:
             if self.placement is None or self.placement.generation != change.placement.generation:
                 self.initial_workers = list(self.workers) if change.is_initial else []
                 self._set_unread_count(0, [], {})
-                self._fence_steps = {}
             self.placement = change.placement
         if change.unread_count is not None:
             self._set_unread_count(change.unread_count, change.lost_workers, change.substitutes)
-        self._fence_steps = self._fence_steps | (change.fence_steps or {})
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
         servers = {peer.index: peer for peer in self.placement.servers}
@@ -91,5 +88,4 @@ class AssignmentDecoder:
             unread_count=self._unread_count,
             lost_workers=self._lost_workers,
             substitutes=self._substitutes,
-            fence_steps=self._fence_steps,
         )

@@ -480,7 +480,6 @@ class RunningGeneration:
                 self._membership.send_message(member, change)
 
     def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
-        fence_steps = self.readers.list_open_fence_steps()
         for member in members:
             has_placement, peer = member.known_placement is self.placement, member.peer
             if peer.role == "server":
@@ -496,7 +495,6 @@ class RunningGeneration:
                 is_initial=is_initial_server or peer.peer_id in self._initial_workers,
                 workers=workers.get_delta(member.known_workers),
                 unread_count=self.readers.unread_count if peer.role == "server" else None,
-                fence_steps=fence_steps,
                 min_version=self.readers.min_version,
                 lost_workers=self._list_lost_workers(),
                 substitutes=self.readers.substitutes if peer.role == "server" else {},

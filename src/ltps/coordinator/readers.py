@@ -88,15 +88,6 @@ class ReaderTracker:
         step = max(self._highest_version, self._fence_steps.get(index, 0))
         return min(step, self._cluster.config.job.step_count or step)
 
-    def list_open_fence_steps(self) -> dict[int, int]:
-        """Return those that can matter: a hop refuses steps beyond the staleness bound."""
-        oldest_step = self._highest_version - self._cluster.config.sync.staleness_bound
-        return {
-            index: step
-            for index, step in self._fence_steps.items()
-            if step > oldest_step and index not in self._finished
-        }
-
     def handle_status(self, member: Member, status: ReaderStatus) -> None:
         if status.generation == self._assigned.generation:
             self._statuses[member] = status
@@ -109,7 +100,7 @@ class ReaderTracker:
 
     def _end_substitution(self, partition: int, lowest_step: int) -> bool:
         if partition not in self._substituted or self._cluster.membership.data_scope == "worker":
-            return bool(self._acknowledgments)  # They contain its fence step.
+            return bool(self._acknowledgments)  # Every server has removed its predecessor.
         if partition in self._assigned.substitutions.keys() - self._counted and not all(
             self._get_status(member, self._assigned.number)
             for index, member in self._readers.items()

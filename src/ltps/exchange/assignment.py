@@ -45,8 +45,6 @@ class Assignment(msgspec.Struct, frozen=True):
     """
     substitutes: dict[str, int] = {}
     """By worker name: the partitions in `unread_count` that have a reader in its steps."""
-    fence_steps: dict[int, int] = {}
-    """By worker index: follows the last step that its evicted processes may have delivered."""
 
     @property
     def servers(self) -> list[Peer]:

@@ -33,8 +33,6 @@ class ServerExchange:
     ) -> None:
         self._context = context = Context(node_context, identity, assignment, layout)
         self.states = states
-        self.fence_steps: dict[int, int] = {}
-        """Empty, since each hop knows the last step of an evicted worker."""
         self.failure: str | None = None
         self._worker_ids = assignment.initial_workers
         self._now = 0.0
@@ -81,6 +79,9 @@ class ServerExchange:
             return {}
         deliveries, self._aggregator.deliveries = self._aggregator.deliveries, {}
         return deliveries
+
+    def compute_fence_steps(self) -> dict[int, int]:
+        return self._aggregator.compute_fence_steps() if self._aggregator else {}
 
     def get_steps(self) -> dict[int, int]:
         return dict.fromkeys(self.states, self._owner.version) if self._owner else {}

@@ -292,7 +292,7 @@ class ServerNode(SessionNode):
         generation = plane.assignment.generation
         version = max(map(plane.get_published_version, plane.states), default=0)
         self._send_to_leader(
-            messages.AssignmentApplied(generation, number, version, plane.fence_steps)
+            messages.AssignmentApplied(generation, number, version, plane.compute_fence_steps())
         )
 
     def _start_data_plane(self, assignment: Assignment, restore: ShardRestore) -> None:

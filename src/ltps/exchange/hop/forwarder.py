@@ -15,6 +15,7 @@ from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.wire.messages import ClientState, HopState, JoinOffer, Member
 from ltps.exchange.wire.payloads import (
+    FIRST_TILE,
     PRIVATE,
     Header,
     Provenance,
@@ -131,6 +132,18 @@ class Forwarder(Hop):
     def _list_evicted_members(self, client: Client) -> list[PeerId]:
         members = client.members.values()
         return [m.peer_id for m in members if m.peer_id in self._evicted_ids and not m.delivery]
+
+    def compute_fence_steps(self) -> dict[int, int]:
+        """Return, by index, the step after the last one that evicted workers may have delivered.
+
+        Until a relay has reported that step, it may hold any that its worker could begin.
+        """
+        steps, relayed_step = dict[int, int](), self.upstream.tiles[FIRST_TILE].version + 1
+        for member in self.roster.iterate_members():
+            if member.peer_id in self._evicted_ids:
+                step = relayed_step if member.stop_step is None else member.stop_step
+                steps[member.index] = max(steps.get(member.index, 0), step)
+        return steps
 
     def handle_client_state(self, state: ClientState) -> None:
         peer = state.client
