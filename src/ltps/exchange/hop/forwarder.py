@@ -372,7 +372,7 @@ class Forwarder(Hop):
                 break
             else:  # The owners have closed a step in which no client of this hop was due.
                 steps.pop(step, None)
-                if not self._is_relay or self._open_step > context.first_step:  # It has joined.
+                if not self._is_relay or self._open_step > self._context.first_step:
                     self._log.log_step(step, 0, None, now)
             self._private_times.pop(step, None)
             self._unlogged_step += 1
