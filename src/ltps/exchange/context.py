@@ -9,6 +9,7 @@ import numpy as np
 
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.compact.rounding import EncodedRows
+from ltps.exchange.homes.directory import Directory
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.topology import Topology
 from ltps.exchange.wire import payloads
@@ -62,6 +63,9 @@ class Context:
         self.topology = Topology(self.config, layout, assignment.shard_servers)
         self.generation = assignment.generation
         self.first_step = assignment.first_step
+        self.directory = Directory(
+            self.topology, identity.peer_id, self.first_step, self.config.sync
+        )
         self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
         self.is_compact = self.config.transport.encoding == "compact"
         self.step_s = math.inf

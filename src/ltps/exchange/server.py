@@ -4,10 +4,12 @@ import math
 
 from ltps.exchange.assignment import Assignment, Delivery
 from ltps.exchange.context import Context
+from ltps.exchange.homes.messages import LateRowsForwarded, MovesAnnounced, StepRequested
 from ltps.exchange.hop.forwarder import Forwarder
 from ltps.exchange.hop.hop import Hop
 from ltps.exchange.hop.inbox import HyperparameterMismatchError
 from ltps.exchange.owner.owner import Owner, SnapshotCallback
+from ltps.exchange.plans.plan import Rows
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.messages import ClientState, HopState
 from ltps.exchange.wire.payloads import Level, Reply, TileValues
@@ -95,6 +97,9 @@ class ServerExchange:
     def get_tile_versions(self) -> dict[range, int]:
         return self._owner.get_tile_versions() if self._owner else {}
 
+    def list_kept_rows(self) -> list[tuple[int, Rows]]:
+        return list(self._owner.mover.iterate_kept_rows()) if self._owner else []
+
     def lacks_batches(self, shard: int) -> bool:
         return self._owner is not None and self._owner.lacks_batches
 
@@ -128,6 +133,14 @@ class ServerExchange:
         elif isinstance(message, ClientState):
             hop = self._owner if message.level == Level.OWNER else self._aggregator
             hop.handle_client_state(message)
+        elif isinstance(message, MovesAnnounced):
+            self._context.directory.add_announcement(source, message)
+            self._aggregator.follow_directory()
+            self._owner.follow_directory()
+        elif isinstance(message, LateRowsForwarded):
+            self._owner.handle_late_rows(source, message)
+        elif isinstance(message, StepRequested):
+            self._owner.request_steps(message.step + 1)
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float

@@ -9,6 +9,7 @@ import functools
 import numpy as np
 
 from ltps.config.schema import JobConfig
+from ltps.exchange.plans.plan import Mask
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
 from ltps.link.interfaces import Peer
 from ltps.tensors.dense_tiles import list_dense_tiles
@@ -45,8 +46,14 @@ class Topology:
     def locate_aggregators(self, site: str, segments: Ids | int, ids: Ids) -> Ids:
         return self.get_slot_map(site).take(self.layout.compute_slots(segments, ids))
 
-    def locate_owners(self, segments: Ids | int, ids: Ids) -> Ids:
-        return self._shard_numbers.take(self.layout.locate_rows(segments, ids))
+    def get_server_numbers(self, shards: Ids) -> Ids:
+        return self._shard_numbers.take(shards)
+
+    def list_shards(self, number: int) -> list[int]:
+        return np.flatnonzero(self._shard_numbers == number).tolist()
+
+    def locate_default_owners(self, segments: Ids | int, ids: Ids) -> Ids:
+        return self.get_server_numbers(self.layout.locate_rows(segments, ids))
 
     def list_aggregators(self, site: str) -> list[int]:
         return np.bincount(self.get_slot_map(site)).nonzero()[0].tolist()
@@ -58,11 +65,38 @@ class Topology:
         ]
 
     @functools.cached_property
+    def _owner_maps(self) -> Ids:
+        """By slot, in each column: the servers that may own one of its rows."""
+        layout = self.layout
+        shards = layout.slot_shards if layout.movable_segments else layout.default_shards[None]
+        return self.get_server_numbers(shards)
+
+    @functools.cached_property
+    def _server_maps(self) -> Ids:
+        """Likewise, with its aggregators."""
+        return np.vstack([self._owner_maps, *map(self.get_slot_map, self._config.cluster.sites)])
+
+    @functools.cached_property
     def connections(self) -> list[tuple[int, int]]:
         """Each aggregator and owner that have a slot in common."""
-        count, owners = len(self.servers), self._shard_numbers[self.layout.default_shards]
-        pairs = [self.get_slot_map(site) * count + owners for site in self._config.cluster.sites]
+        count, sites = len(self.servers), self._config.cluster.sites
+        pairs = [self.get_slot_map(site) * count + self._owner_maps for site in sites]
         return [divmod(pair, count) for pair in np.unique(pairs).tolist()]
+
+    def _find_known_slots(self, number: int) -> Mask:
+        """Return the slots that a server aggregates or may own. It knows their rows' homes."""
+        return np.any(self._server_maps == number, axis=0)
+
+    def list_announcers(self, number: int) -> list[int]:
+        """Return the owners that announce their moves to a server, possibly including itself."""
+        if not self.layout.movable_segments:
+            return []
+        return np.unique(self._owner_maps[:, self._find_known_slots(number)]).tolist()
+
+    def list_listeners(self, owner: int) -> dict[int, Mask]:
+        """Return the servers to which `owner` announces its moves, each with its slots."""
+        numbers = np.unique(self._server_maps[:, np.any(self._owner_maps == owner, axis=0)])
+        return {number: self._find_known_slots(number) for number in numbers.tolist()}
 
     def list_tile_rows(self, bucket: int, site: str, aggregator: int) -> Ids:
         """Return the rows of a tile that the workers of `site` exchange with `aggregator`."""

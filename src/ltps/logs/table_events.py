@@ -25,3 +25,14 @@ class DynamicTableChanged(Event, tag="dynamic_table_changed"):
     admitted_count: int
     expired_count: int
     evicted_count: int
+
+
+class RowsMoved(Event, tag="rows_moved"):
+    """An owner has sent rows to one server of another site, which serves them from `step` on."""
+
+    generation: int
+    shard: int
+    step: int
+    row_count: int
+    """Zero for the copy that precedes the move."""
+    byte_count: int

@@ -13,6 +13,7 @@ import typer
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.simulation.generator import generate_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
+from ltps.simulation.home_generator import add_row_moves
 from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.runner import Simulation
 from ltps.simulation.scenario import Scenario
@@ -42,6 +43,7 @@ def run_seed(
     has_relays: bool = False,
     has_restarts: bool = False,
     is_sequential: bool = False,
+    has_row_moves: bool = False,
 ) -> tuple[list[str], Counter[str]]:
     """Return the violations of one seed, and its counters."""
     start_time = time.process_time()
@@ -49,6 +51,8 @@ def run_seed(
     scenario = (generate_handover_scenario if has_handovers else generate)(seed, has_relays)
     if is_sequential:
         scenario = make_sequential(scenario)
+    if has_row_moves:
+        scenario = add_row_moves(scenario)
     if has_trace:
         print(scenario)
     result = Simulation(scenario, False, print if has_trace else None).run()
@@ -68,6 +72,7 @@ def run_seeds(
     restarts: Annotated[bool, typer.Option(help="Aim the faults at worker restarts.")] = False,
     relays: Annotated[bool, typer.Option(help="Give hosts several workers and a relay.")] = False,
     sequential: Annotated[bool, typer.Option(help="Let no worker miss a step.")] = False,
+    homes: Annotated[bool, typer.Option(help="Let rows keep moving between sites.")] = False,
 ) -> None:
     """Run simulated jobs under random faults. Exits with 1 if any seed violates a promise."""
     if handovers and restarts:
@@ -83,6 +88,7 @@ def run_seeds(
             has_relays=relays,
             has_restarts=restarts,
             is_sequential=sequential,
+            has_row_moves=homes,
         )
         results = (pool.map if process_count > 1 else map)(run, seeds)
         for seed, (violations, counts) in zip(seeds, results, strict=True):

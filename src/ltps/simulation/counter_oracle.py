@@ -10,8 +10,14 @@ from ltps.config.schema import SyncSection
 from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import AggregatorLost, GradientDiscarded, StepClosed
 from ltps.simulation.batch_oracle import Batch, BatchOracle
-from ltps.simulation.workload import ROW_COUNTER_SEGMENT, ROW_COUNTERS, Cell, CountingWorkload
-from ltps.tensors.layout import DENSE_SEGMENT
+from ltps.simulation.workload import (
+    CELL_REUSE_PERIOD,
+    ROW_COUNTER_SEGMENT,
+    ROW_COUNTERS,
+    Cell,
+    CountingWorkload,
+)
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids
 from ltps.tensors.shard_state import ShardState
 
 INCREMENT_TOLERANCE = 0.05
@@ -40,11 +46,20 @@ class CounterOracle:
         self.lost_aggregators: list[AggregatorLost] = []
         self._counts = counts
         self._report_violation = report_violation
-        self._values: dict[tuple[int, int], np.ndarray] = {}
+        self._column_counts = {
+            DENSE_SEGMENT: DENSE_WIDTH,
+            ROW_COUNTER_SEGMENT: CELL_REUSE_PERIOD if workload.options.region_step_count else 1,
+        }
+        self._values = {
+            segment: np.zeros((self._layout.segments[segment].row_count, count), np.float32)
+            for segment, count in self._column_counts.items()
+        }
+        self._versions = np.full(len(self._values[ROW_COUNTER_SEGMENT]), -1)
+        """Of each row of counters, on whichever shard."""
         self._estimates: dict[int, np.ndarray] = {}
         """By shard: what its last step added for late workers, in increments."""
         self._pending: dict[tuple[int, int], dict[Cell, _Increment]] = {}
-        """Pushed increments that are neither applied nor finally discarded, by shard and step."""
+        """Increments that are neither applied nor finally discarded, by default shard and step."""
         self._applied_batches: set[Batch] = set()
         self._omitted_counts: Counter[tuple[int, int]] = Counter()
         """The discarded rows that their events only count, by shard and step."""
@@ -87,13 +102,14 @@ class CounterOracle:
         if not increments:
             self._pending.pop((shard, discard.origin_step), None)
 
-    def observe_state(self, state: ShardState, closed: StepClosed | None) -> None:
+    def observe_state(self, state: ShardState, version: int, closed: StepClosed | None) -> None:
         """Check what the step `closed` changed. With None, `state` is the generation's first."""
-        for segment, column_count in (DENSE_SEGMENT, None), (ROW_COUNTER_SEGMENT, 1):
-            ids = state.default_rows[segment].list_ids()
+        for segment, column_count in self._column_counts.items():
+            ids = state.list_ids(segment)
             values = state.read_rows(segment, ids)[:, :column_count]
-            previous = self._values.get((state.shard, segment), values)
-            self._values[state.shard, segment] = values
+            previous, self._values[segment][ids] = self._values[segment][ids], values
+            if segment == ROW_COUNTER_SEGMENT:
+                self._check_owner(state.shard, ids, version, closed is None)
             if closed is None:
                 continue
             amounts = (values - previous) * closed.divisor
@@ -113,10 +129,21 @@ class CounterOracle:
         if closed:
             self._prune_increments(state.shard, closed.step - self._bound)
 
+    def _check_owner(self, shard: int, ids: Ids, version: int, is_first: bool) -> None:
+        """Each version of a row is on exactly one shard."""
+        if len(rows := ids[self._versions[ids] != (-1 if is_first else version - 1)]):
+            self._report_violation(
+                f"shard {shard} has version {version} of the counters {rows.tolist()} after "
+                f"the versions {self._versions[rows].tolist()}"
+            )
+        self._versions[ids] = version
+
     def _check_increment(self, closed: StepClosed, cell: Cell, amount: float) -> None:
         self._counts["counted_cells"] += 1
+        shard = int(self._layout.locate_rows(cell[0], np.array([cell[1]]))[0])
+        self._counts["moved_cells"] += shard != closed.shard
         for step in range(closed.step, closed.step - self._bound - 1, -1):
-            if increment := self._pending.get((closed.shard, step), {}).pop(cell, None):
+            if increment := self._pending.get((shard, step), {}).pop(cell, None):
                 self._applied_batches.add(increment.batch)
                 self._batches.check_increment(increment.batch, amount / closed.divisor)
                 if abs(amount - 1) < INCREMENT_TOLERANCE:

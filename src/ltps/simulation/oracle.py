@@ -137,6 +137,11 @@ class Oracle:
             for worker in evicted if self._config.transport.host_relay else ():
                 for shard in plane.get_steps():
                     generation.batches.record_due_worker(worker, plane.get_published_version(shard))
+        for version, rows in plane.list_kept_rows():
+            if len(positions := np.flatnonzero(rows.plan.groups == EMBEDDING_SEGMENT)):
+                values = rows.gather_rows(positions).reshape(len(positions), -1)
+                history = generation.histories[EMBEDDING_SEGMENT]
+                history.record_values(rows.plan.ids[positions], values, version)
         for shard, version in plane.get_steps().items():
             if generation.servers.setdefault(shard, process.peer_id) != process.peer_id:
                 if generation.frozen_versions.get((shard, process.peer_id)) != version:
@@ -163,7 +168,7 @@ class Oracle:
                     f"shard {shard} has version {version} after {previous_version}"
                 )
             self.checkpoints.record_state(number, version, state)
-            generation.counters.observe_state(state, generation.closed_steps.get(shard))
+            generation.counters.observe_state(state, version, generation.closed_steps.get(shard))
 
     def _record_version(
         self, generation: _Generation, state: ShardState, version: int, tiles: list[range]

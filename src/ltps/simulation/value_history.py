@@ -16,9 +16,6 @@ class ValueHistory:
     def __init__(self, layout: Layout, segment: int, row_count: int, has_deltas: bool) -> None:
         """Track the first `row_count` rows of `segment`."""
         self._segment = segment
-        shards = range(layout.shard_count)
-        shard_rows = (layout.get_default_rows(segment, shard).list_ids() for shard in shards)
-        self._shard_rows = [rows[rows < row_count] for rows in shard_rows]
         row_width = layout.segments[segment].row_width
         self._block_starts = np.arange(0, row_width, layout.segments[segment].block_width)
         self._values = np.zeros((VERSION_CAPACITY, row_count, row_width), np.float32)
@@ -35,16 +32,22 @@ class ValueHistory:
         Return the rows that a later stage should not have changed: those that the first stage has
         changed too, or that step `version` has read.
         """
-        rows = self._shard_rows[state.shard]
-        rows = rows[(rows >= ids.start) & (rows < ids.stop)]
+        rows = state.list_ids(self._segment)
+        rows = rows[(rows >= ids.start) & (rows < min(ids.stop, len(self._read_steps)))]
+        return self.record_values(rows, state.read_rows(self._segment, rows), version)
+
+    def record_values(self, rows: Ids, values: Values, version: int) -> list[int]:
+        """Like `record_version`."""
         current, previous = version % VERSION_CAPACITY, (version - 1) % VERSION_CAPACITY
-        values, recorded = state.read_rows(self._segment, rows), self._values[current, rows]
-        self._values[current, rows] = values
-        if (self._versions[current, rows] == version).all():
-            is_final = (recorded != self._values[previous, rows]).any(axis=1)
-            is_final |= self._read_steps[rows] >= version
-            return rows[is_final & (values != recorded).any(axis=1)].tolist()
-        self._versions[current, rows] = version
+        recorded, is_recorded = (
+            self._values[current, rows],
+            self._versions[current, rows] == version,
+        )
+        self._values[current, rows], self._versions[current, rows] = values, version
+        is_final = (recorded != self._values[previous, rows]).any(axis=1)
+        is_final |= self._read_steps[rows] >= version
+        changed_rows = rows[is_recorded & is_final & (values != recorded).any(axis=1)].tolist()
+        rows, values = rows[~is_recorded], values[~is_recorded]
         self._newest_version = max(self._newest_version, version)
         if self._has_deltas and (self._versions[previous, rows] == max(version - 1, 0)).all():
             deltas = (
@@ -52,7 +55,7 @@ class ValueHistory:
             )
             floors = DELTA_RANGE * deltas.max(axis=1, keepdims=True)
             self._max_errors[current, rows] = np.maximum(DELTA_ERROR_FRACTION * deltas, floors)
-        return []
+        return changed_rows
 
     def has_evicted(self, version: int) -> bool:
         return version <= self._newest_version - VERSION_CAPACITY + 1

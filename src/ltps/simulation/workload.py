@@ -53,6 +53,11 @@ class WorkloadOptions:
     """From this step on, the script has state; -1 if it has from the start, as with a loader."""
     has_table_momentum: bool = False
     """Whether `embeddings` has SGD with momentum, which needs complete steps too."""
+    region_step_count: int | None = None
+    """If it is set, each site prefers its own rows, and other ones after that many steps.
+
+    Workers likewise use the same rows of `row_counters` in every step, whose columns are the cells.
+    """
 
 
 class CountingWorkload:
@@ -61,6 +66,10 @@ class CountingWorkload:
         self.data_scope: DataScope = "worker" if options.stop_steps else config.data.scope
         step_limits = [config.job.step_count, max(options.stop_steps or [0])]
         self.final_step = min(limit for limit in step_limits if limit)
+        self._worker_count, self._site_count = (
+            config.cluster.worker_count,
+            len(config.cluster.sites),
+        )
         slot_count = config.cluster.worker_count * CELL_REUSE_PERIOD
         counter_shape = (slot_count * options.counter_rows_per_step, options.counter_width)
         embedding_shape = (options.embedding_row_count, options.embedding_width)
@@ -90,16 +99,31 @@ class CountingWorkload:
         """Return the dense cell, followed by the cells of `row_counters`."""
         slot = worker_index * CELL_REUSE_PERIOD + step % CELL_REUSE_PERIOD
         dense_row, column = divmod(slot, DENSE_WIDTH)
-        row_count = self.options.counter_rows_per_step
+        row_count, row_column = self.options.counter_rows_per_step, 0
+        if period := self.options.region_step_count:
+            slot, row_column = (
+                (worker_index + step // period) % self._worker_count,
+                step % CELL_REUSE_PERIOD,
+            )
         return [
             (DENSE_SEGMENT, self.options.weight_row_count + dense_row, column),
-            *((ROW_COUNTER_SEGMENT, slot * row_count + offset, 0) for offset in range(row_count)),
+            *(
+                (ROW_COUNTER_SEGMENT, slot * row_count + offset, row_column)
+                for offset in range(row_count)
+            ),
         ]
 
     def select_lookup_ids(self, partition: int, step: int) -> Ids:
         options = self.options
         indices = range(options.lookup_count)
         ids = {hash((partition, step, index)) % options.embedding_row_count for index in indices}
+        if period := options.region_step_count:
+            region = partition * self._site_count // self._worker_count + step // period
+            ids = {
+                item
+                for item in ids
+                if (item - region) % self._site_count == 0 or item % 7 == step % 7
+            }
         return np.array(sorted(ids | {0, 1}), np.int64)  # Rows 0 and 1 are always shared.
 
     def compute_gradient(self, cells: list[Cell], ids: Ids, rng: np.random.Generator) -> Gradient:
@@ -110,6 +134,8 @@ class CountingWorkload:
         dense_values[-1, column] = -1
         counter_rows = np.array([row for _, row, _ in row_cells], np.int64)
         counter_values = np.full((len(row_cells), options.counter_width), -1, np.float32)
+        if options.region_step_count:
+            counter_values *= np.arange(options.counter_width) == row_cells[0][2]
         return Gradient(
             np.array([*range(options.weight_row_count), dense_row], np.int64),
             dense_values,

@@ -110,6 +110,11 @@ class DynamicTable:
         self._new_id_count = 0
         self._enforce_row_limit(0, next_step)
 
+    def record_moves(self, added_count: int) -> None:
+        """Rows that change their shard are neither admitted nor expired."""
+        if self._logged_row_count is not None:
+            self._logged_row_count += added_count
+
     def _record_initial_row_count(self) -> None:
         if self._logged_row_count is None:
             self._logged_row_count = self.rows.id_count

@@ -110,6 +110,10 @@ class Layout:
     def get_home(self, shard: int) -> int:
         return shard * self.home_count // self.shard_count
 
+    @functools.cached_property
+    def shard_homes(self) -> Ids:
+        return np.arange(self.shard_count) * self.home_count // self.shard_count
+
     def get_home_slots(self, shard: int) -> range:
         """Return the slots that `shard` has in its home."""
         shards = self._homes[self.get_home(shard)]
@@ -142,7 +146,7 @@ class Layout:
     @functools.cached_property
     def default_homes(self) -> Ids:
         """By slot."""
-        return self.default_shards * self.home_count // self.shard_count
+        return self.shard_homes.take(self.default_shards)
 
     @functools.cached_property
     def dense_local_rows(self) -> NDArray[np.int32]:

@@ -88,6 +88,11 @@ class ShardState:
         """Call this before writing to the stores other than through `apply_rows`."""
         self._moving_rows.clear()
 
+    def record_inserted_rows(self, segment: int, rows: Ids) -> None:
+        """Call this for the `rows` that a table's store has taken from another shard."""
+        if segment in self._moving_rows:
+            self._moving_rows[segment] = np.concatenate([self._moving_rows[segment], rows])
+
     def get_size(self) -> int:
         return sum(store.row_count * store.get_row_size() for store in self.stores.values())
 

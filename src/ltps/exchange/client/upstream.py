@@ -53,20 +53,23 @@ class Upstream:
         self._plans = plans
         topology, identity = context.topology, context.identity
         self._level = Level.OWNER if identity.role == "server" else Level.FORWARDER
-        self._locate_rows: Callable[[Ids | int, Ids], Ids]
+        self._locate_rows: Callable[[Ids, Ids, int], Ids]
+        """Takes segments, ids and a step."""
         if context.relay:
-            peers, self._locate_rows = {0: context.relay}, lambda _, ids: np.zeros_like(ids)
+            peers, self._locate_rows = {0: context.relay}, lambda _, ids, step: np.zeros_like(ids)
         elif self._level == Level.OWNER:
             own_number = topology.numbers[identity.peer_id]
             numbers = [owner for source, owner in topology.connections if source == own_number]
             numbers.sort(key=own_number.__eq__)  # The remote ones are a hop further away.
             peers = {number: topology.servers[number] for number in numbers}
-            self._locate_rows = topology.locate_owners
+            self._locate_rows = context.directory.locate_owners
         else:
             numbers = topology.list_aggregators(identity.site)
             start = identity.index % len(numbers)  # Clients start at different servers.
             peers = {item: topology.servers[item] for item in numbers[start:] + numbers[:start]}
-            self._locate_rows = functools.partial(topology.locate_aggregators, identity.site)
+            self._locate_rows = lambda segments, ids, _: topology.locate_aggregators(
+                identity.site, segments, ids
+            )
         self._connections = {item.peer_id: _Connection(item, key) for key, item in peers.items()}
         self.tiles = {bucket: self._create_tile(plan) for bucket, plan in tile_plans.items()}
         self._rounder = (
@@ -80,19 +83,21 @@ class Upstream:
         self.averaged_norm: tuple[int, float] | None = None
         self.last_source: Peer | None = None
         """The next hop whose values completed `dense_version`."""
+        self.redirected_steps: set[int] = set()
+        """Those with rows to request again, until the caller takes them."""
         self.account = Account(context)
         self._sent_state: ClientState | None = None
 
     def _create_tile(self, plan: Plan) -> Tile:
         parts, connections = (
-            self._split_rows(plan, np.arange(plan.count)),
+            self._split_rows(plan, np.arange(plan.count), self._context.first_step),
             self._connections.items(),
         )
         return Tile(plan, {key: parts.get(item.number, NO_POSITIONS) for key, item in connections})
 
-    def _split_rows(self, plan: Plan, positions: Ids) -> dict[int, Ids]:
+    def _split_rows(self, plan: Plan, positions: Ids, step: int) -> dict[int, Ids]:
         """Return `positions` by the number of their connection."""
-        numbers = self._locate_rows(plan.groups[positions], plan.ids[positions])
+        numbers = self._locate_rows(plan.groups[positions], plan.ids[positions], step)
         return dict(split_by_label(positions, numbers))
 
     def list_peers(self) -> list[Peer]:
@@ -147,7 +152,7 @@ class Upstream:
     def request_rows(self, plan: StepPlan, positions: Ids, is_prefetch: bool) -> None:
         """Request the unique `positions`. Every next hop gets a request, lest it wait for one."""
         plan.stages[positions] = Stage.REQUESTED
-        parts, stage_counts = self._split_rows(plan, positions), [0] * len(Stage)
+        parts, stage_counts = self._split_rows(plan, positions, plan.routing_step), [0] * len(Stage)
         stage_counts[Stage.REQUESTED] = len(parts)
         priority = PREFETCH_PRIORITY if is_prefetch else URGENT_PRIORITY
         for peer_id, connection in self._connections.items():
@@ -178,6 +183,9 @@ class Upstream:
             ):
                 plan.version = reply.version
             plan.stages[fetch.positions] = fetch.stage = reply.stage
+            if reply.is_redirect:
+                plan.stages[fetch.positions], plan.routing_step = Stage.UNREQUESTED, reply.version
+                self.redirected_steps.add(plan.step)
             fetch.reply_count += 1
         fetch.stage_counts[stage] -= 1
         fetch.stage_counts[fetch.stage] += 1
@@ -208,7 +216,7 @@ class Upstream:
         planned = [
             self._take_planned_rows(item, bucket, rows) for item in self._connections.values()
         ]
-        unplanned = self._split_rows(plan, rest) if len(rest := rows.list_positions()) else {}
+        unplanned = self._split_rows(plan, rest, step) if len(rest := rows.list_positions()) else {}
         priority = get_gradient_priority(bucket, description.is_urgent)
         if rounder := self._rounder:
             rounder.begin_bucket(

@@ -291,7 +291,9 @@ class Forwarder(Hop):
                 plan.stages[:] = Stage.UNREQUESTED
 
     def poll(self, now: float) -> float:
-        for step in [key for key, time in self._merge_times.items() if time <= now]:
+        while self.upstream.redirected_steps:
+            self._merge_times[self.upstream.redirected_steps.pop()] = now
+        for step in [key for key, time in self._list_merge_times() if time <= now]:
             del self._merge_times[step]
             self._request_rows(self._plans[step])
         while gatherings := self._take_changed_gatherings(now):
@@ -306,7 +308,12 @@ class Forwarder(Hop):
                 self.roster.get_empty_stop_step(),
             )
             self._send_states()
-        return min([self._scan_time, *self._merge_times.values()])
+        return min([self._scan_time, *(time for _, time in self._list_merge_times())])
+
+    def _list_merge_times(self) -> list[tuple[int, float]]:
+        """Return those of the steps whose rows have known owners."""
+        items, known_step = self._merge_times.items(), self._context.directory.known_step
+        return [item for item in items if self._plans[item[0]].routing_step <= known_step]
 
     def _advance_gathering(self, gathering: Gathering, now: float) -> None:
         if gathering.is_closed:

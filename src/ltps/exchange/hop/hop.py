@@ -5,6 +5,7 @@ import math
 import zlib
 
 import msgspec
+import numpy as np
 
 from ltps.exchange import context as priorities
 from ltps.exchange.compact import compact
@@ -57,6 +58,7 @@ class Hop(abc.ABC):
         """Whether a client's `HopState` may be outdated."""
         self._scan_time = math.inf
         """When a bucket may close without further input."""
+        self._awaits_homes = False
 
     @abc.abstractmethod
     def _get_open_step(self) -> int:
@@ -133,6 +135,9 @@ class Hop(abc.ABC):
         return list(changed)
 
     def _try_close(self, gathering: Gathering, now: float) -> bool:
+        if gathering.step >= self._context.directory.known_step:
+            self._awaits_homes = True
+            return False
         if (retry_time := self._rule.try_close(gathering, now)) is not None:
             self._scan_time = min(self._scan_time, retry_time)
         elif not gathering.inbox.open_critical_count:
@@ -140,6 +145,11 @@ class Hop(abc.ABC):
         if retry_time is None:
             self._log.record_bucket_close(gathering.step, gathering.bucket, now)
         return retry_time is None
+
+    def follow_directory(self) -> None:
+        """Call this after an announcement of moves."""
+        if self._awaits_homes:
+            self._awaits_homes, self._scan_time = False, -math.inf
 
     def _take_parts(self, gathering: Gathering) -> list[Part]:
         """Return what has arrived of a closed bucket, which the caller must sum."""
@@ -240,6 +250,16 @@ class Hop(abc.ABC):
             else (plan.rows, positions)
         )
         payload = self._context.build_payload(read.client_id, reply, content)
+        self._context.send_payload(read.client_id, self._level, reply, payload, priority)
+
+    def _send_redirect(self, plan: StepPlan, read: Read, step: int) -> None:
+        plan.reads.remove(read)
+        selection = encode_mask(np.zeros(len(read.positions), np.bool_))
+        reply = Reply(
+            plan.step, read.number, read.reply_count, Stage.FINAL, selection, step, None, None, True
+        )
+        payload = self._context.build_payload(read.client_id, reply)
+        priority = priorities.FINAL_REPLY_PRIORITY
         self._context.send_payload(read.client_id, self._level, reply, payload, priority)
 
     def _prune_plans(self, version: int) -> None:

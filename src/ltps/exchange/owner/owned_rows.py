@@ -12,23 +12,32 @@ from collections.abc import Callable
 import numpy as np
 
 from ltps.exchange.compact.compact import encode_table_rows
+from ltps.exchange.homes.mover import RowMover
 from ltps.exchange.owner.updater import Update, Updater
 from ltps.exchange.plans.plan import Mask
 from ltps.exchange.plans.step_plans import Read, StepPlan, StepPlans
 from ltps.exchange.wire.payloads import Stage
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.layout import Ids
+from ltps.tensors.layout import Ids, Values
 
 ReplySender = Callable[[StepPlan, Read, Stage, int], None]
 
 
 class OwnedRows:
     def __init__(
-        self, plans: StepPlans, updater: Updater, send_reply: ReplySender, version: int
+        self,
+        plans: StepPlans,
+        updater: Updater,
+        mover: RowMover,
+        send_reply: ReplySender,
+        send_redirect: Callable[[StepPlan, Read, int], None],
+        version: int,
     ) -> None:
         self._plans = plans
         self._updater = updater
+        self._mover = mover
         self._send_reply = send_reply
+        self._send_redirect = send_redirect
         self.version = version
         """Of all rows."""
         self.shared_version = version
@@ -64,12 +73,21 @@ class OwnedRows:
         positions = read.positions[plan.revisions[read.positions] == 0]
         if plan.step > self.version and self._find_private_rows(plan, read.positions, 1).any():
             return
+        if self._mover.find_arriving_rows(plan, positions, self._updater.home_step).any():
+            return
+        positions, departed_rows = self._mover.read_departed_rows(plan, positions)
+        if departed_rows is None:
+            self._send_redirect(plan, read, self._updater.home_step)
+            return
         self._load_rows(plan, positions)
+        for _, part in plan.split_segments(departed_rows.list_positions()):
+            self._store_rows(plan, part, departed_rows.gather_rows(part))
         unmarked = read.positions[plan.stages[read.positions] != Stage.FINAL]
         plan.stages[unmarked] = Stage.FINAL
         following = self._plans.get(plan.step + 1)
         if plan.step >= self.unmarked_step and following and following.count:
             is_unread = self._find_rows(plan, unmarked, following) == ABSENT
+            is_unread &= ~self._mover.find_leaving_rows(plan, unmarked, following.step)
             plan.is_private[unmarked] = (
                 is_unread & self._updater.is_splittable[plan.groups[unmarked]]
             )
@@ -83,6 +101,7 @@ class OwnedRows:
         if plan is None or (read := next(reads, None)) is None:
             return False
         positions = read.positions[plan.revisions[read.positions] == 0]
+        positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]
         if previous := self._plans.get(plan.step - 1):  # A step changes the rows that it reads.
             positions = positions[self._find_rows(plan, positions, previous) == ABSENT]
         if stage == Stage.EARLY:
@@ -103,10 +122,11 @@ class OwnedRows:
         return earlier.is_private[earlier_positions] & (earlier_positions != ABSENT)
 
     def _load_rows(self, plan: StepPlan, positions: Ids) -> None:
-        max_errors = self._updater.get_max_errors(self.is_exact)
         for part, values in self._updater.read_rows(plan, positions):
-            plan.store_values(part, packed := values.reshape(-1))
-            if max_errors is not None:
-                plan.encoded_rows.store_rows(
-                    part, *encode_table_rows(plan, part, packed, max_errors)
-                )
+            self._store_rows(plan, part, values.reshape(-1))
+
+    def _store_rows(self, plan: StepPlan, positions: Ids, packed: Values) -> None:
+        plan.store_values(positions, packed)
+        if (max_errors := self._updater.get_max_errors(self.is_exact)) is not None:
+            encoded = encode_table_rows(plan, positions, packed, max_errors)
+            plan.encoded_rows.store_rows(positions, *encoded)

@@ -5,7 +5,7 @@ rows, of the next step that closes, and no step passes the staleness bound witho
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,6 +13,9 @@ import numpy as np
 
 from ltps.exchange.client.upstream import create_tile_plan
 from ltps.exchange.context import Context
+from ltps.exchange.homes.messages import LateRowsForwarded, StepRequested
+from ltps.exchange.homes.mover import RowMover
+from ltps.exchange.homes.transfers import LatePart
 from ltps.exchange.hop.hop import Hop
 from ltps.exchange.hop.inbox import Gathering, Part, StepInbox
 from ltps.exchange.hop.roster import Client
@@ -34,6 +37,7 @@ from ltps.exchange.wire.payloads import (
     Header,
     PartialNorm,
     Request,
+    RowsSent,
     TileValues,
 )
 from ltps.flow.interfaces import ChunkCounts, Payload
@@ -60,6 +64,9 @@ class _OpenStep:
     held_updates: dict[int, list[Update]] = field(default_factory=dict)
     """By bucket: those of a clipped step, until its norm is known."""
     has_reported_norm: bool = False
+    is_applied: bool = False
+    is_requested: bool = False
+    """Whether the owners that may have to send rows were told to close it too."""
     estimate_ratio: float = 0.0
 
 
@@ -72,7 +79,7 @@ class Owner(Hop):
         number = topology.numbers[context.identity.peer_id]
 
         def select_own_rows(ids: Ids) -> Ids:
-            return ids[topology.locate_owners(DENSE_SEGMENT, ids) == number]
+            return ids[topology.locate_default_owners(DENSE_SEGMENT, ids) == number]
 
         tile_plans = {
             key: create_tile_plan(
@@ -97,9 +104,18 @@ class Owner(Hop):
         self._states = states
         self._updater = Updater(context, states)
         self.version = context.first_step
-        self._rows = OwnedRows(self._plans, self._updater, self._send_reply, self.version)
+        self.mover = RowMover(context, states, self._updater, self._plans, self._inbox)
+        self._rows = OwnedRows(
+            self._plans,
+            self._updater,
+            self.mover,
+            self._send_reply,
+            self._send_redirect,
+            self.version,
+        )
         self._has_reads = False
         """Whether a final reply may have become possible."""
+        self._has_late_rows = False
         self._tile_versions = dict.fromkeys(tile_plans, self.version)
         self._hyperparameters = b""
         self._norms = clipping.PartialNorms(context)
@@ -139,7 +155,7 @@ class Owner(Hop):
 
     def _get_settled_step(self) -> int:
         unfinished = (step for step, inbox in self._inbox.steps.items() if inbox.unfinished_count)
-        return min([self.version, *unfinished])
+        return min([self.version, self.mover.get_settled_step(self.version), *unfinished])
 
     def _get_offer(self, worker_id: PeerId) -> JoinOffer | None:
         return self.roster.offers.get(worker_id)
@@ -169,8 +185,19 @@ class Owner(Hop):
     ) -> None:
         if isinstance(header, PartialNorm):
             self._norms.add_report(source, header)
+        elif isinstance(header, RowsSent):
+            self.mover.add_copy(source, header)
+            self._has_reads |= self.mover.insert_arrived_rows()
         else:
             super().handle_payload(source, header, values, payload, counts, now)
+
+    def handle_late_rows(self, source: PeerId, message: LateRowsForwarded) -> None:
+        self.mover.add_late_rows(source, message)
+        self._has_late_rows = True
+
+    def follow_directory(self) -> None:
+        super().follow_directory()
+        self._has_reads = True
 
     def _handle_request(self, plan: StepPlan, client: Client, request: Request, now: float) -> None:
         self._has_reads |= plan.step <= self._rows.shared_version
@@ -212,27 +239,41 @@ class Owner(Hop):
         with the critical traffic of other servers on the site links.
         """
         current, gatherings = self._open, self._take_changed_gatherings(now)
-        if any(gathering.step < self.version for gathering in gatherings):
+        if gatherings or self._has_late_rows:
+            self.mover.forward_late_rows()
+        if self._has_late_rows or any(item.step < self.version for item in gatherings):
+            self._has_late_rows = False
             self._remove_settled_steps()
             gatherings = list(current.inbox.gatherings.values())
         current.inbox.is_flush |= self._exact_version == self.version + 1
         for gathering in gatherings if gatherings and self._is_step_due() else ():
             if gathering.inbox is current.inbox and not gathering.is_closed:
                 is_early = gathering.bucket == PRIVATE and self._rows.unmarked_step == self.version
-                if not is_early and self._try_close(gathering, now):
+                if not (is_early or self._awaits_late_rows(gathering)) and self._try_close(
+                    gathering, now
+                ):
                     self._sum_bucket(gathering)
-        if not current.inbox.open_count and self._apply_held_updates():
+        if not (current.inbox.open_count or current.is_applied):
+            current.is_applied = self._apply_held_updates()
+        if current.is_applied and self.mover.has_all_rows(self.version + 1):
             self._complete_step(now)
         self._norms.report_unclipped_steps(self.version)
         self._send_states()
-        if self._has_reads:
+        known_step = self._context.directory.known_step
+        if self._has_reads and known_step >= self._updater.home_step:
             self._has_reads = False
             self._rows.send_final_replies()
-        elif received_version >= self.published_version and self._rows.send_early_reply():
             return now
-        else:
-            return now if self._inbox.changed else self._scan_time
-        return now
+        is_idle = received_version >= self.published_version
+        if is_idle and known_step > self._rows.shared_version and self._rows.send_early_reply():
+            return now
+        return now if self._inbox.changed else self._scan_time
+
+    def _awaits_late_rows(self, gathering: Gathering) -> bool:
+        """Return whether a gradient that no later step may take has yet to follow its rows."""
+        age = 1 if gathering.inbox.is_flush else self._context.config.sync.staleness_bound
+        awaited_step = self.mover.get_awaited_step(self.version + 1)
+        return gathering.bucket == SHARED and awaited_step <= self.version - max(age, 1)
 
     def _is_step_due(self) -> bool:
         roster, step = self.roster, self.version
@@ -244,6 +285,10 @@ class Owner(Hop):
         if is_last or roster.has_members_from(step) or not self.lacks_batches:
             return False
         self._open.inbox.is_flush = True  # One more step applies the late gradients.
+        if not self._open.is_requested:
+            self._open.is_requested, context = True, self._context
+            for peer_id in set(context.directory.announcers) - {context.identity.peer_id}:
+                context.send_message(peer_id, StepRequested(context.generation, step))
         return True
 
     def _sum_bucket(self, gathering: Gathering) -> None:
@@ -259,7 +304,7 @@ class Owner(Hop):
         current.segments.update(description.segments)
         is_tile = bucket in self._tile_plans
         rows = Rows(self._tile_plans[bucket]) if is_tile else current.table_rows
-        for part in self._take_parts(gathering):
+        for part in (parts := self._take_parts(gathering)):
             part.add_to(rows)
         for late in self._inbox.list_earlier_gatherings(gathering):
             self._add_late_parts(rows, self._take_parts(late), self.version - late.step)
@@ -267,6 +312,9 @@ class Owner(Hop):
             self._add_estimate(rows, gathering, description)
             self._submit_rows(bucket, rows, rows.list_positions())
             return
+        self.mover.planner.record_parts(parts)
+        for late_part in self.mover.take_late_parts(self.version) if bucket == SHARED else ():
+            self._add_late_parts(rows, [late_part], self.version - late_part.origin_step)
         plan = self._plans[self.version]
         positions, self._rows.unmarked_step = rows.list_positions(), self.version + 1
         if bucket == SHARED:
@@ -281,7 +329,7 @@ class Owner(Hop):
             rows.is_set[positions] = False
         self._submit_rows(bucket, rows, positions)
 
-    def _add_late_parts(self, rows: Rows, parts: list[Part], age: int) -> None:
+    def _add_late_parts(self, rows: Rows, parts: Sequence[Part | LatePart], age: int) -> None:
         """A gradient of a clipped step stays clipped; see `ClippingHistory`."""
         history, scale = self._clipping, 1.0
         if self._open.norm_limit:
@@ -332,7 +380,11 @@ class Owner(Hop):
         step = self.version
         if bucket not in self._tile_plans:
             self._updater.sample_rows(
-                updates, self._open.segments, self._rows.shared_version == step
+                self.mover.select_staying_rows(updates, step + 1)
+                if self._context.is_compact
+                else [],
+                self._open.segments,
+                self._rows.shared_version == step,
             )
             self._rows.is_exact = self._open.inbox.is_flush
         self._updater.apply_updates(step, updates, scale)
@@ -344,6 +396,10 @@ class Owner(Hop):
         if self._rows.shared_version == step:
             self._updater.end_shared_rows(step, sorted(self._open.segments))
         self._rows.remove_changed_rows(step, updates)
+        self.mover.record_updates(updates)
+        if self._rows.shared_version == step:
+            self.mover.send_leaving_rows(step + 1)
+            self.mover.insert_arrived_rows()
         self._rows.shared_version, self._rows.version = step + 1, step + (bucket == PRIVATE)
         self._rows.send_final_replies()
 
@@ -377,6 +433,7 @@ class Owner(Hop):
         self._log_step(self._open.inbox, now, self._open.estimate_ratio)
         self.version += 1
         self._updater.end_step()
+        self.mover.end_step(self.version)
         self._rows.version = self._rows.shared_version = self.version
         self._open = self._create_open_step()
         self._remove_settled_steps()

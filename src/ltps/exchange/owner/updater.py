@@ -27,11 +27,16 @@ class Update:
     ids: Ids
     gradient: Values
 
+    def select_rows(self, mask: Mask) -> "Update":
+        return Update(self.shard, self.segment, self.ids[mask], self.gradient[mask])
+
 
 class Updater:
     def __init__(self, context: Context, states: dict[int, ShardState]) -> None:
         self._context = context
         self._states = states
+        self.home_step = context.first_step
+        """The shards hold the rows that they own in this step, once those have arrived."""
         self._begun_segments: set[tuple[int, int]] = set()
         """With their shards: the tables whose optimizer step an earlier bucket has begun."""
         self._precision: RowPrecision | None = None
@@ -58,7 +63,8 @@ class Updater:
         """Yield each shard and segment that has one of `positions`, with its positions."""
         parts: Iterable[tuple[int, Ids]] = [(next(iter(self._states)), positions)]
         if len(self._states) > 1:
-            shards = self._context.layout.locate_rows(plan.groups[positions], plan.ids[positions])
+            keys = plan.groups[positions], plan.ids[positions]
+            shards = self._context.directory.locate_shards(*keys, self.home_step)
             parts = split_by_label(positions, shards)
         for shard, shard_positions in parts:
             for segment, part in plan.split_segments(shard_positions):

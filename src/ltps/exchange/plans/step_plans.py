@@ -45,6 +45,8 @@ class StepPlan(Plan):
     def __init__(self, step: int, widths: Ids, capacity: int) -> None:
         super().__init__(widths, capacity)
         self.step = step
+        self.routing_step = step
+        """Requests go to the owners of this step, which a redirect changes."""
         # A reference cycle would keep the values until the next full garbage collection.
         self._proxy = weakref.proxy(self)
         self.rows = Rows(self._proxy)

@@ -11,6 +11,7 @@ import numpy as np
 from ltps.exchange.plans.plan import Mask
 from ltps.flow.interfaces import PartialPayload, Payload
 from ltps.tensors.layout import Ids, Values
+from ltps.tensors.row_moves import TableRows
 
 SHARED, PRIVATE, FIRST_TILE = range(3)
 """The buckets of a step. A model without tables has only tiles."""
@@ -133,6 +134,8 @@ class Reply(Struct, frozen=True, tag=2):
     """Of the oldest row, in a final reply."""
     private_marks: bytes | None
     encodings: bytes | None = None
+    is_redirect: bool = False
+    """A row has moved, so the client must ask the owners of step `version` instead."""
 
 
 class TileValues(Struct, frozen=True, tag=3):
@@ -153,7 +156,51 @@ class PartialNorm(Struct, frozen=True, tag=4):
     """See `clipping.sum_powers`."""
 
 
-Header = GradientHeader | Request | Reply | TileValues | PartialNorm
+class Array(Struct, frozen=True):
+    dtype: str
+    shape: tuple[int, ...]
+    data: bytes
+
+    @classmethod
+    def from_array(cls, array: np.ndarray) -> "Array":
+        return cls(array.dtype.str, array.shape, array.tobytes())
+
+    def decode_array(self) -> np.ndarray:
+        return np.frombuffer(self.data, self.dtype).reshape(self.shape)
+
+
+class TableCopy(Struct, frozen=True):
+    """All that a shard holds of some `ids`."""
+
+    segment: int
+    ids: Array
+    stores: dict[str, dict[str, Array]]
+
+    @classmethod
+    def from_arrays(cls, segment: int, ids: Ids, rows: TableRows) -> "TableCopy":
+        stores = {
+            name: {column: Array.from_array(values) for column, values in entries.items()}
+            for name, entries in rows.items()
+        }
+        return cls(segment, Array.from_array(ids), stores)
+
+    def decode_arrays(self) -> tuple[Ids, TableRows]:
+        return self.ids.decode_array(), {
+            name: {column: values.decode_array() for column, values in entries.items()}
+            for name, entries in self.stores.items()
+        }
+
+
+class RowsSent(Struct, frozen=True, tag=5):
+    """One of two copies of the rows that move at `step`. The final one has what has changed."""
+
+    step: int
+    forwarded_step: int | None
+    """Set in the final copy: no gradient of an earlier step follows the rows."""
+    tables: list[TableCopy]
+
+
+Header = GradientHeader | Request | Reply | TileValues | PartialNorm | RowsSent
 encode_header = msgspec.msgpack.Encoder().encode
 _decode_header = msgspec.msgpack.Decoder(Header).decode
 

@@ -1,0 +1,150 @@
+"""Decides which of an owner's rows move, and announces it."""
+
+import math
+
+import numpy as np
+
+from ltps.exchange.context import Context
+from ltps.exchange.homes.messages import MovesAnnounced
+from ltps.exchange.homes.use_counts import UseCounts
+from ltps.exchange.hop.inbox import Part
+from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, split_by_label
+from ltps.exchange.wire.payloads import Keys
+from ltps.link.interfaces import PeerId
+from ltps.tensors import row_moves
+from ltps.tensors.layout import Ids
+from ltps.tensors.memory_limit import read_memory_limit
+from ltps.tensors.shard_state import ShardState
+
+MAX_SIZE_RATIO, NEGLIGIBLE_SIZE, MIN_FREE_MEMORY_FRACTION = 2, 16 << 20, 0.2
+"""No row moves to a shard that is this much larger than its own, or whose host has less memory."""
+
+_MAX_ANNOUNCED_ROW_COUNT = 1 << 18
+"""Per message."""
+_MEMORY_CHECK_STEP_COUNT = 16
+
+
+class MovePlanner:
+    def __init__(self, context: Context, states: dict[int, ShardState]) -> None:
+        self._context = context
+        self._states = states
+        layout, topology = context.layout, context.topology
+        self.counts = {key: UseCounts(layout.home_count) for key in layout.movable_segments}
+        self._number = topology.numbers[context.identity.peer_id]
+        self._listeners = topology.list_listeners(self._number)
+        self._site_homes = {
+            site: home
+            for home, site in enumerate(context.config.cluster.sites[: layout.home_count])
+        }
+        self._lead = context.directory.lead
+        self._uses: list[tuple[int, Ids]] = []
+        """The homes and positions of the open step's gradients."""
+        self._has_memory = True
+
+    def announce_homes(self, step: int) -> None:
+        """Announce the rows that are away from their default homes at the first `step`."""
+        layout, moves = self._context.layout, []
+        for shard, state in self._states.items():
+            home = layout.get_home(shard)
+            for segment, counts in self.counts.items():
+                ids = row_moves.list_ids(state, segment)
+                ids = ids[layout.compute_default_homes(segment, ids) != home]
+                counts.add_restored_rows(ids, home, step)
+                moves.append((np.full_like(ids, segment), ids, np.full_like(ids, home)))
+        self._send_announcements(step, step + self._lead, *_concatenate_moves(moves))
+
+    def record_parts(self, parts: list[Part]) -> None:
+        """Call this for the open step's own gradients of table rows."""
+        for part in parts:
+            if (home := self._site_homes.get(part.client.peer.site)) is not None:
+                self._uses.append((home, part.positions))
+
+    def plan_moves(self, plan: Plan, version: int) -> tuple[int, dict[PeerId, Plan]]:
+        """Follow the step of `plan`, which has led to `version`.
+
+        Return the step of the announced moves, and their rows by target.
+        """
+        context, layout, topology = self._context, self._context.layout, self._context.topology
+        is_used: Mask = np.zeros((plan.count, layout.home_count), np.bool_)
+        is_counted, uses, self._uses = np.zeros(plan.count, np.bool_), self._uses, []
+        for home, positions in uses:
+            is_used[positions, home] = is_counted[positions] = True
+        is_open, moves = self._find_open_shards(), self._list_expired_rows(version)
+        for segment, part in plan.split_segments(is_counted.nonzero()[0]):
+            if counts := self.counts.get(segment):
+                shards = context.directory.locate_shards(plan.groups[part], plan.ids[part], version)
+                is_own = topology.get_server_numbers(shards) == self._number
+                part, homes = part[is_own], layout.shard_homes.take(shards[is_own])
+                ids = plan.ids[part]
+                best_homes = counts.record_uses(ids, is_used[part], homes, version - 1)
+                ids, best_homes = ids[best_homes != homes], best_homes[best_homes != homes]
+                is_accepted = is_open[
+                    layout.slot_shards[best_homes, layout.compute_slots(segment, ids)]
+                ]
+                counts.mark_leaving_rows(ids := ids[is_accepted])
+                moves.append((np.full_like(ids, segment), ids, best_homes[is_accepted]))
+        if not version % _MEMORY_CHECK_STEP_COUNT and self._get_shard_size() > NEGLIGIBLE_SIZE:
+            available_bytes, total_bytes = read_memory_limit()
+            self._has_memory = available_bytes > MIN_FREE_MEMORY_FRACTION * total_bytes
+        step, (segments, ids, homes) = version + self._lead, _concatenate_moves(moves)
+        self._send_announcements(step, step, segments, ids, homes)
+        shards, targets = layout.slot_shards[homes, layout.compute_slots(segments, ids)], {}
+        for number, part in split_by_label(
+            np.arange(len(ids)), topology.get_server_numbers(shards)
+        ):
+            rows = targets[topology.servers[number].peer_id] = Plan(topology.widths)
+            rows.insert_rows(segments[part], ids[part])
+        return step, targets
+
+    def _get_shard_size(self) -> float:
+        return sum(map(row_moves.count_bytes, self._states.values())) / len(self._states)
+
+    def _find_open_shards(self) -> Mask:
+        """Return which shards may get rows: those that have room, and are in their home's site."""
+        context, is_open = self._context, np.zeros(self._context.layout.shard_count, np.bool_)
+        limit = max(MAX_SIZE_RATIO * self._get_shard_size(), NEGLIGIBLE_SIZE)
+        for peer_id, size in context.directory.shard_sizes.items():
+            server = context.topology.servers[number := context.topology.numbers[peer_id]]
+            for shard in context.topology.list_shards(number) if size <= limit else ():
+                is_open[shard] = self._site_homes.get(server.site) == context.layout.get_home(shard)
+        return is_open
+
+    def _list_expired_rows(self, version: int) -> list[tuple[Ids, Ids, Ids]]:
+        """Drop their counts, and send them to their default homes, which frees their entries."""
+        context, layout, moves = self._context, self._context.layout, []
+        for segment, table in next(iter(self._states.values())).dynamic_tables.items():
+            if (counts := self.counts.get(segment)) and (count := table.options.expiry_step_count):
+                ids = counts.list_expired_ids(version, count)
+                shards = context.directory.locate_shards(np.full_like(ids, segment), ids, version)
+                is_away = shards != layout.locate_rows(segment, ids)
+                counts.store.remove_ids(ids[~is_away])
+                counts.mark_leaving_rows(ids := ids[is_away])
+                homes = layout.compute_default_homes(segment, ids)
+                moves.append((np.full_like(ids, segment), ids, homes))
+        return moves
+
+    def _send_announcements(
+        self, step: int, known_step: int, segments: Ids, ids: Ids, homes: Ids
+    ) -> None:
+        context, slots = self._context, self._context.layout.compute_slots(segments, ids)
+        size = self._get_shard_size() if self._has_memory else math.inf
+        for number, has_slot in self._listeners.items():
+            indices = has_slot.take(slots).nonzero()[0]
+            # Only the first step's may be split, since they are no arrivals.
+            count = len(indices) // _MAX_ANNOUNCED_ROW_COUNT + 1 if known_step > step else 1
+            for index, part in enumerate(np.array_split(indices, count), 1):
+                message = MovesAnnounced(
+                    context.generation,
+                    step,
+                    known_step if index == count else step - 1,
+                    Keys.from_arrays(segments[part], ids[part]),
+                    homes[part].astype(np.uint8).tobytes(),
+                    size,
+                )
+                context.send_message(context.topology.servers[number].peer_id, message)
+
+
+def _concatenate_moves(moves: list[tuple[Ids, Ids, Ids]]) -> tuple[Ids, Ids, Ids]:
+    """Return the segments, ids and homes."""
+    segments, ids, homes = map(np.concatenate, zip((NO_POSITIONS,) * 3, *moves, strict=True))
+    return segments, ids, homes

@@ -1,0 +1,74 @@
+"""Rows on their way from one owner to another, and the late gradients that follow them."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from ltps.exchange.homes.messages import LateRows
+from ltps.exchange.plans.plan import Mask, Plan, Rows
+from ltps.exchange.wire.payloads import Keys, RowsSent
+from ltps.link.interfaces import PeerId
+from ltps.tensors.id_probe import ABSENT
+from ltps.tensors.layout import Ids, Values
+
+
+@dataclass(slots=True, eq=False)
+class LatePart:
+    """A forwarded gradient, which an owner sums like the `Part` of a late message."""
+
+    origin_step: int
+    move_step: int
+    plan: Plan
+    positions: Ids
+    values: Values
+    is_selected: Mask | None = None
+
+    @classmethod
+    def from_message(cls, rows: LateRows, move_step: int, widths: Ids) -> "LatePart":
+        positions = (plan := Plan(widths)).insert_rows(*rows.keys.decode_arrays())
+        values = np.frombuffer(rows.values, np.float32).copy()
+        return cls(rows.origin_step, move_step, plan, positions, values)
+
+    def add_to(self, rows: Rows, scale: float = 1.0) -> None:
+        positions = rows.plan.insert_rows(self.plan.groups, self.plan.ids)
+        rows.add_rows(positions, np.float32(scale) * self.values, self.is_selected)
+
+
+@dataclass(slots=True, eq=False)
+class Departure:
+    step: int
+    target: PeerId
+    plan: Plan
+    is_copied: Mask | None = None
+    """By position, once the early copy has left: whether the target has the row's current state."""
+    has_left: bool = False
+    forwarded_step: int = 0
+    """As in `LateRowsForwarded`."""
+    kept_rows: Rows | None = None
+    """Their last values, for late workers. The target may wait for those before it has the rows."""
+
+    def find_rows(self, plan: Plan, positions: Ids) -> Ids:
+        return self.plan.find_positions(plan.ids[positions], plan.groups[positions])
+
+    def take_late_rows(
+        self, origin_step: int, plan: Plan, positions: Ids, values: Values, is_selected: Mask
+    ) -> LateRows | None:
+        """Deselect and return those of a gradient's rows that have left."""
+        is_taken = is_selected & (self.find_rows(plan, positions) != ABSENT)
+        if not is_taken.any():
+            return None
+        is_selected &= ~is_taken
+        segments, taken = plan.groups[positions], positions[is_taken]
+        data = values[is_taken.repeat(plan.widths[segments])].tobytes()
+        return LateRows(origin_step, Keys.from_arrays(plan.groups[taken], plan.ids[taken]), data)
+
+
+@dataclass(slots=True, eq=False)
+class Arrival:
+    """Any of its messages may precede the announcement."""
+
+    copies: dict[bool, RowsSent] = field(default_factory=dict)
+    """By whether it is the final one, until they are inserted."""
+    is_inserted: bool = False
+    forwarded_step: int = -1
+    """As in `LateRowsForwarded`."""
