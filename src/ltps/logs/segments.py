@@ -30,6 +30,7 @@ _PER_STEP_PREFIXES = tuple(
         b"idle_step",
         b"batch_missing",
         b"gradient_forwarded",
+        b"rows_moved",
         b"gradient_discarded",
         b"gradient_carried",
         b"transport_counters",
