@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.compact.rounding import EncodedRows
+from ltps.exchange.compact.row_encoding import EncodedRows
 from ltps.exchange.homes.directory import Directory
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.topology import Topology

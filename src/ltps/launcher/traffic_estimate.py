@@ -11,7 +11,7 @@ import numpy as np
 from ltps.analysis.overlap import OverlapSummary
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.exchange.compact.stripes import Stripes
+from ltps.exchange.compact.gradient_rounder import select_gradient_encodings
 from ltps.exchange.worker.gradient import Gradient
 from ltps.launcher.connection import NullSink
 from ltps.launcher.scripts import run_script, set_rank_variables
@@ -20,7 +20,7 @@ from ltps.link.interfaces import Peer
 from ltps.logs.base import Event
 from ltps.logs.script_events import ScriptPaused
 from ltps.logs.training_events import OverlapMeasured
-from ltps.tensors.codec import BF16, E4M3, FP32, get_encoded_size
+from ltps.tensors.codec import FP32, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.client import WorkerClient, set_current_client
@@ -167,11 +167,10 @@ class _DryRunClient(WorkerClient):
 
     def _count_bytes(self, rows: dict[int, Ids]) -> int:
         """Return the size of the gradient of `rows`, and about that of their parameters."""
-        size, stripes = 0, Stripes(self._layout)
+        size, encodings = 0, select_gradient_encodings(self._layout).tolist()
         for index, ids in rows.items():
             segment = self._layout.segments[index]
-            encoding = BF16 if stripes.needs_bf16[stripes.by_segment[index].start] else E4M3
-            encoding = FP32 if self.config.transport.encoding == "fp32" else encoding
+            encoding = FP32 if self.config.transport.encoding == "fp32" else encodings[index]
             row_size = segment.blocks_per_row * get_encoded_size.py_func(
                 encoding, segment.block_width
             )

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from ltps.exchange.compact import rounding
+from ltps.exchange.compact.row_encoding import decode_rows
 from ltps.exchange.plans.plan import NO_VALUES, Plan, Rows
 from ltps.exchange.wire.payloads import TileValues
 from ltps.link.interfaces import PeerId
@@ -47,9 +47,7 @@ class Tile:
                 key: item for key, item in part.differences.items() if key >= part.version
             }
         else:
-            values, _ = rounding.decode_rows(
-                self.plan, part.positions, header.encodings or b"", values
-            )
+            values, _ = decode_rows(self.plan, part.positions, header.encodings or b"", values)
             part.differences[header.base_version] = header.version, values
         while part.version in part.differences:
             part.version, values = part.differences.pop(part.version)

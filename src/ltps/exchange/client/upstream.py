@@ -8,7 +8,7 @@ import numpy as np
 
 from ltps.exchange.client.account import Account
 from ltps.exchange.client.tile import Tile
-from ltps.exchange.compact.compact import GradientRounder
+from ltps.exchange.compact.gradient_rounder import GradientRounder
 from ltps.exchange.context import (
     PREFETCH_PRIORITY,
     URGENT_PRIORITY,

@@ -13,8 +13,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ltps.exchange.compact.stripes import Stripes
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.exchange.compact.row_encoding import EncodedRows, encode_rows
+from ltps.exchange.plans.plan import Plan
+from ltps.tensors.codec import INT8
+from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.shard_state import ShardState
 
 ERROR_FRACTION = 0.25
@@ -24,11 +26,11 @@ MAX_MEDIAN_RATIO = 2
 SAMPLE_ROW_COUNT = 32
 AVERAGING_STEP_COUNT = 8
 EXACT = -1
-"""The maximum error of a stripe that is always sent as fp32."""
+"""The maximum error of a table that is always sent as fp32."""
 
 
 class _Sample(NamedTuple):
-    """Random rows of a stage's gradient, with their values before its update."""
+    """Random rows of a bucket's gradient, with their values before its update."""
 
     ids: Ids
     values: Values
@@ -40,22 +42,28 @@ def _select_quantile(values: Values, quantile: float) -> Values:
     return np.sort(values, axis=0)[int(quantile * (len(values) - 1))]
 
 
+def encode_table_rows(
+    plan: Plan, positions: Ids, packed: Values, max_errors: Values
+) -> EncodedRows:
+    """`max_errors` is indexed by segment."""
+    return encode_rows(plan, positions, packed, np.full(len(max_errors), INT8), max_errors)
+
+
 class RowPrecision:
-    def __init__(self, stripes: Stripes, state: ShardState) -> None:
-        self._stripes = stripes
+    def __init__(self, layout: Layout, state: ShardState) -> None:
         self._state = state
-        self._max_errors = np.zeros(len(stripes.widths), np.float32)
-        """By stripe."""
-        self._update_sizes = [np.zeros(width, np.float32) for width in stripes.row_widths]
+        self._max_errors = np.zeros(len(layout.segments), np.float32)
+        """By segment."""
+        self._update_sizes = [np.zeros(item.row_width, np.float32) for item in layout.segments]
         self._generator = np.random.default_rng(state.shard)
         self.samples: dict[int, list[_Sample]] | None = None
-        """Of each stage of the last step, by segment. None once they are measured."""
+        """Of each bucket of the last step, by segment. None once they are measured."""
 
     def sample_rows(
-        self, gradient: dict[int, tuple[Ids, Values]], is_first_stage: bool = True
+        self, gradient: dict[int, tuple[Ids, Values]], is_first_bucket: bool = True
     ) -> None:
-        """Call this before each stage's update."""
-        if is_first_stage or self.samples is None:
+        """Call this before each bucket's update."""
+        if is_first_bucket or self.samples is None:
             self.measure_updates()
             self.samples = {}
         for segment, (ids, _) in gradient.items():
@@ -71,22 +79,20 @@ class RowPrecision:
         if samples is None:
             return
         for segment, sizes in enumerate(self._update_sizes):
-            stripes = self._stripes.by_segment[segment]
             if segment not in samples:
-                self._max_errors[stripes] = 0
+                self._max_errors[segment] = 0
             elif any(sample.row_count for sample in samples[segment]):
                 medians = self._measure_medians(segment, samples[segment])
                 sizes += (medians - sizes) / AVERAGING_STEP_COUNT
                 np.fmin(sizes, 2 * medians, out=sizes)  # Follows a drop of the rate at once.
-                smallest_sizes = np.minimum.reduceat(sizes, self._stripes.columns[stripes])
-                self._max_errors[stripes] = ERROR_FRACTION * smallest_sizes
+                self._max_errors[segment] = ERROR_FRACTION * sizes.min()
 
     def get_max_errors(self, is_exact: bool = False) -> Values:
-        """Return them by stripe."""
+        """Return them by segment."""
         return np.full_like(self._max_errors, EXACT) if is_exact else self._max_errors
 
     def _measure_medians(self, segment: int, samples: list[_Sample]) -> Values:
-        """Return the median update of each column. Each stage counts by its number of rows."""
+        """Return the median update of each column. Each bucket counts by its number of rows."""
         fraction = SAMPLE_ROW_COUNT / sum(sample.row_count for sample in samples)
         parts = [(sample, slice(round(fraction * sample.row_count))) for sample in samples]
         ids = np.concatenate([sample.ids[part] for sample, part in parts])

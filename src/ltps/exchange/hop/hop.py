@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from ltps.exchange import context as priorities
-from ltps.exchange.compact import compact
+from ltps.exchange.compact.tile_differences import PublishedTile, encode_differences
 from ltps.exchange.context import Content, Context
 from ltps.exchange.hop.close_rule import CloseRule
 from ltps.exchange.hop.inbox import Gathering, Inbox, Part, StepInbox
@@ -52,7 +52,7 @@ class Hop(abc.ABC):
         self._log = StepLog(context, name, shards)
         self._rule = CloseRule(context, name, self.roster, self._inbox, self._log)
         self._is_rounding = context.is_compact and name != "relay"
-        self._published_tiles: dict[int, compact.PublishedTile] = {}
+        self._published_tiles: dict[int, PublishedTile] = {}
         self._has_roster_changed = True
         self._has_state_changed = True
         """Whether a client's `HopState` may be outdated."""
@@ -204,14 +204,14 @@ class Hop(abc.ABC):
                 published,
             )
         elif self._is_rounding:
-            self._published_tiles[bucket] = compact.PublishedTile(header.version, rows)
+            self._published_tiles[bucket] = PublishedTile(header.version, rows)
         self._send_tile(header, rows, clients)
 
     def _send_current_tile(self, bucket: int, client: Client) -> None:
         if (tile := self._read_tile(bucket)) is not None:
             header, rows = tile
             if self._is_rounding:  # Later differences refer to what the other clients have.
-                published = compact.PublishedTile(header.version, rows)
+                published = PublishedTile(header.version, rows)
                 rows = self._published_tiles.setdefault(bucket, published).rows
             self._send_tile(header, rows, [client])
 
@@ -223,7 +223,7 @@ class Hop(abc.ABC):
             if (payload := payloads.get(id(positions))) is None:
                 content: Content = rows, positions
                 if header.base_version is not None:
-                    content = compact.encode_differences(rows, positions)
+                    content = encode_differences(rows, positions)
                 payload = payloads[id(positions)] = context.build_payload(peer_id, header, content)
             context.send_payload(peer_id, self._level, header, payload, priority)
 

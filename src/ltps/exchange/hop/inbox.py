@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.compact import rounding
+from ltps.exchange.compact.row_encoding import decode_rows
 from ltps.exchange.context import Context
 from ltps.exchange.hop.roster import Client, Roster
 from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows
@@ -215,7 +215,7 @@ class Inbox:
             positions = np.concatenate([positions, plan.insert_rows(*header.keys.decode_arrays())])
         row_sizes = None
         if header.encodings is not None:
-            values, row_sizes = rounding.decode_rows(plan, positions, header.encodings, values)
+            values, row_sizes = decode_rows(plan, positions, header.encodings, values)
         if (count := plan.count_values(positions)) != len(values):
             raise ValueError(
                 f"{client.peer.name} sent {len(values)} values for bucket {header.bucket} of step "

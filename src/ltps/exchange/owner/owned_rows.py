@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from ltps.exchange.compact.compact import encode_table_rows
+from ltps.exchange.compact.row_precision import encode_table_rows
 from ltps.exchange.homes.mover import RowMover
 from ltps.exchange.owner.updater import Update, Updater
 from ltps.exchange.plans.plan import Mask

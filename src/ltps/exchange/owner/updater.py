@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from ltps.exchange.compact.row_precision import RowPrecision
-from ltps.exchange.compact.stripes import Stripes
 from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows, split_by_label
 from ltps.logs.exchange_events import GradientDiscarded
@@ -41,9 +40,7 @@ class Updater:
         """With their shards: the tables whose optimizer step an earlier bucket has begun."""
         self._precision: RowPrecision | None = None
         if context.is_compact:
-            stripes = Stripes(context.layout)
-            self._first_stripes = [item.start for item in stripes.by_segment]
-            self._precision = RowPrecision(stripes, states[min(states)])
+            self._precision = RowPrecision(context.layout, states[min(states)])
         self.set_hyperparameters([group.options for group in context.layout.model.groups])
 
     def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
@@ -110,9 +107,7 @@ class Updater:
 
     def get_max_errors(self, is_exact: bool) -> Values | None:
         """Return, by segment, the error that a row may have; None for fp32."""
-        if self._precision is None:
-            return None
-        return np.minimum.reduceat(self._precision.get_max_errors(is_exact), self._first_stripes)
+        return self._precision.get_max_errors(is_exact) if self._precision else None
 
     def apply_updates(self, step: int, updates: list[Update], scale: float = 1.0) -> None:
         for update in updates:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from ltps.exchange.compact.rounding import EncodedRowCache
+from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
 from ltps.exchange.plans.plan import Mask, Plan, Rows, extend_zeros
 from ltps.exchange.wire.payloads import Reply, Stage
 from ltps.link.interfaces import PeerId

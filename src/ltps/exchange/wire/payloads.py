@@ -110,7 +110,7 @@ class GradientHeader(Struct, frozen=True, tag=0):
     selection: bytes | None
     keys: Keys | None
     encodings: bytes | None = None
-    """Of the blocks, unless the values are fp32; see `rounding`."""
+    """Of the blocks, unless the values are fp32; see `row_encoding`."""
 
 
 class Request(Struct, frozen=True, tag=1):

@@ -11,6 +11,7 @@ from numba import njit, types
 
 from ltps.exchange.plans.plan import Plan
 from ltps.tensors.codec import (
+    FP32,
     INT8,
     Bytes,
     add_block,
@@ -18,9 +19,8 @@ from ltps.tensors.codec import (
     get_encoded_size,
     select_integer_encoding,
 )
-from ltps.tensors.id_index import extend_array
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Ids, Values
-from ltps.tensors.memory import NO_ALLOCATION, get_pointer, memmove, view_elements
+from ltps.tensors.memory import NO_ALLOCATION, view_elements
 
 _IDS, _BYTES, _VALUES = types.int64[::1], types.uint8[::1], types.float32[::1]
 _INPUT = _BYTES.copy(readonly=True)
@@ -81,12 +81,12 @@ def _decode_rows(tags: Bytes, data: Bytes, row_widths: Ids, packed: Values, size
                 return False
             encoding = np.int64(tags[block_count])
             size = get_encoded_size(encoding, len(block))
-            if offset + size > len(data):
+            if encoding > FP32 or offset + size > len(data):
                 return False
             add_block(view_elements(data, offset, size), encoding, np.float32(1), block)
             start, block_count, offset = start + len(block), block_count + 1, offset + size
         sizes[row] = offset - row_offset
-    return block_count == len(tags)
+    return block_count == len(tags) and len(data) - offset < 4
 
 
 def encode_rows(
@@ -119,55 +119,3 @@ def decode_rows(
     if not _decode_rows(tags, data.view(np.uint8), widths, packed, sizes):
         raise ValueError(f"{len(tags)} blocks in {data.nbytes} bytes are not {len(widths)} rows")
     return packed, sizes
-
-
-@njit(types.int64(_BYTES, _INPUT, _IDS, _IDS), **_OPTIONS)
-def _gather_ranges(target: Bytes, source: Bytes, starts: Ids, sizes: Ids) -> int:
-    offset = 0
-    for index, size in enumerate(sizes):
-        memmove(get_pointer(target) + offset, get_pointer(source) + starts[index], size)
-        offset += size
-    return offset
-
-
-class _ByteRanges:
-    """A byte string for each position of a plan."""
-
-    def __init__(self) -> None:
-        self._data = bytearray()
-        self._ranges = np.zeros((0, 2), np.int64)
-
-    def store_ranges(
-        self, plan: Plan, positions: Ids, data: bytes | memoryview, sizes: Ids
-    ) -> None:
-        if len(self._ranges) < plan.count:
-            self._ranges = extend_array(self._ranges, plan.capacity)
-        self._ranges[positions] = np.column_stack([len(self._data) + sizes.cumsum() - sizes, sizes])
-        self._data += data
-
-    def gather_ranges(self, positions: Ids, alignment: int) -> Bytes:
-        starts, sizes = self._ranges[positions].T.copy()
-        target = np.zeros(-(-sizes.sum() // alignment) * alignment, np.uint8)
-        _gather_ranges(target, np.frombuffer(self._data, np.uint8), starts, sizes)
-        return target
-
-
-class EncodedRowCache:
-    """Passes rows on as their owner has encoded them, since a second rounding adds error."""
-
-    def __init__(self, plan: Plan) -> None:
-        self._plan = plan
-        self._encodings, self._data = _ByteRanges(), _ByteRanges()
-
-    def store_rows(self, positions: Ids, encodings: bytes, data: np.ndarray) -> Values:
-        """Return the decoded values."""
-        plan = self._plan
-        packed, sizes = decode_rows(plan, positions, encodings, data)
-        block_counts = -(-plan.widths[plan.groups[positions]] // MAX_BLOCK_WIDTH)
-        self._encodings.store_ranges(plan, positions, encodings, block_counts)
-        self._data.store_ranges(plan, positions, data.view(np.uint8).data, sizes)
-        return packed
-
-    def gather_rows(self, positions: Ids) -> EncodedRows:
-        encodings = self._encodings.gather_ranges(positions, 1).tobytes()
-        return EncodedRows(encodings, self._data.gather_ranges(positions, 4))
