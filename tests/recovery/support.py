@@ -78,7 +78,8 @@ def assert_states_match_reference(job: Job, shard_count: int = SHARD_COUNT) -> N
         if record["checksum"]
     ]
     steps = {step for step, _, _ in actual}
-    expected = workload.compute_reference_checksums(steps, WORKER_COUNT, shard_count)
+    sites = job.read_events("job_started")[-1]["config"]["cluster"]["sites"]
+    expected = workload.compute_reference_checksums(steps, WORKER_COUNT, shard_count, len(sites))
     assert [entry for entry in actual if entry[2] != expected[entry[:2]]] == []
     assert_no_saved_step_lost(job)
 

@@ -24,7 +24,6 @@ from ltps.worker.client import get_current_client
 DENSE_ROWS = np.arange(96)
 TABLE_ROW_COUNT = int(os.environ.get("TABLE_ROW_COUNT", 12_000))
 TABLE_WIDTH = 16
-HOME_COUNT = 3
 ADAM = {"lr": 0.01, "betas": [0.9, 0.999], "eps": 1e-8, "weight_decay": 0.0}
 ADAGRAD = {"lr": 0.1, "lr_decay": 0.0, "eps": 1e-10, "weight_decay": 0.0}
 MODEL = ModelSpec(
@@ -50,11 +49,11 @@ def compute_gradient(partition: int, step: int, values: np.ndarray) -> np.ndarra
     return (noise + np.sign(values)).astype(np.float32)
 
 
-def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[list[ShardState]]:
+def iterate_reference_states(worker_count: int, shard_count: int, site_count: int) -> Iterator[list[ShardState]]:
     """Yield the shards of a run without faults before step 0, 1, 2, ..."""
     from tests.support.initial_rows import encode_initial_rows  # Not on a worker's import path.
 
-    layout = Layout(MODEL, shard_count, min(HOME_COUNT, shard_count))
+    layout = Layout(MODEL, shard_count, min(site_count, shard_count))
     states = [
         create_initial_state(layout, shard, 0, encode_initial_rows(layout, shard, INITIAL_VALUES))
         for shard in range(shard_count)
@@ -77,10 +76,10 @@ def iterate_reference_states(worker_count: int, shard_count: int) -> Iterator[li
 
 
 def compute_reference_checksums(
-    steps: set[int], worker_count: int, shard_count: int
+    steps: set[int], worker_count: int, shard_count: int, site_count: int
 ) -> dict[tuple[int, int], str]:
     """Return the checksum of parameters and optimizer state by step and shard."""
-    trajectory = iterate_reference_states(worker_count, shard_count)
+    trajectory = iterate_reference_states(worker_count, shard_count, site_count)
     return {
         (step, state.shard): compute_checksum(encode_shard_part(state.take_snapshot()))
         for step, states in zip(range(max(steps) + 1), trajectory, strict=False)

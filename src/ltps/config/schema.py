@@ -105,6 +105,11 @@ class ClusterSection(Section):
     def get_server_count(self) -> int:
         return self.server_count or self.shard_count
 
+    def list_server_sites(self, server_count: int) -> list[str]:
+        """Return the site of each server index. Like homes, they fill the first sites."""
+        site_count = min(len(self.sites), server_count)
+        return [self.sites[index * site_count // server_count] for index in range(server_count)]
+
 
 class SyncSection(Section):
     staleness_bound: int = Field(default=4, ge=0, le=64)

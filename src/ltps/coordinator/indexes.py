@@ -14,6 +14,7 @@ from ltps.link.interfaces import Role
 class IndexTable:
     def __init__(self, cluster: ClusterSection, records: list[IndexRecord]) -> None:
         self._cluster = cluster
+        self._server_sites = cluster.list_server_sites(cluster.get_server_count())
         self._by_slot: dict[Slot, IndexRecord] = {}
         self._by_role: dict[Role, dict[int, IndexRecord]] = defaultdict(dict)
         self._unused_indexes: dict[str, list[int]] = defaultdict(list)
@@ -67,9 +68,11 @@ class IndexTable:
         """
         records, unused = self._by_role[slot.role], self._unused_indexes[site]
         if slot.role != "worker":
-            return next(
-                i for i in itertools.count() if i not in records or can_reassign(records[i])
-            )
+            # Each site has a block of server indexes, and its further servers follow all blocks.
+            sites = self._server_sites if slot.role == "server" else []
+            block = (index for index, index_site in enumerate(sites) if index_site == site)
+            candidates = itertools.chain(block, itertools.count(len(sites)))
+            return next(i for i in candidates if i not in records or can_reassign(records[i]))
         while unused and unused[-1] in records:
             unused.pop()
         if unused and can_take_unused(site):

@@ -1,9 +1,9 @@
 """Chooses the servers and workers that can all reach each other, and places shards on servers."""
 
+import itertools
 from collections import Counter
 
 from ltps.checkpoint.format import get_shard_part_name
-from ltps.config.schema import JobConfig
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import Slot
 from ltps.control.reachability import UNREACHABLE_TIMEOUT_COUNT
@@ -11,6 +11,7 @@ from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.replicas import REPLICA_COUNT, Stores, get_host_ids
+from ltps.tensors.layout import Layout
 
 
 class Connectivity:
@@ -117,8 +118,27 @@ class Connectivity:
         return None
 
 
-def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Member], list[Member]]:
-    """Return the servers for shards, spread over hosts and sites, and all others."""
+def place_shards(
+    servers: list[Member], layout: Layout, sites: list[str], replicas: dict[str, Stores]
+) -> list[Member]:
+    """Return each shard's server: one in its home's site, or any if that site has none."""
+    ordered = _sort_servers([member for member in servers if not member.exclusion] or servers)
+    placement: dict[int, Member] = {}
+    homeless_shards: list[int] = []
+    for home, group in itertools.groupby(range(layout.shard_count), layout.get_home):
+        shards = list(group)
+        if local := [member for member in ordered if member.peer.site == sites[home]]:
+            _assign_shards(placement, shards, local[: len(shards)], replicas)
+        else:
+            homeless_shards += shards
+    owners = dict.fromkeys(placement.values())
+    spares = [member for member in ordered if member not in owners][: len(homeless_shards)]
+    _assign_shards(placement, homeless_shards, [*spares, *owners], replicas)
+    return [placement[shard] for shard in range(layout.shard_count)]
+
+
+def _sort_servers(servers: list[Member]) -> list[Member]:
+    """Return them in an order whose every prefix is spread over hosts and sites."""
     host_counts: Counter[tuple[str, str]] = Counter()
     site_counts: Counter[tuple[str, int]] = Counter()
     ranks = {}
@@ -128,26 +148,27 @@ def select_servers(servers: list[Member], config: JobConfig) -> tuple[list[Membe
         host_rank = host_counts[site, member.slot.host_id]
         site_counts[site, host_rank] += 1
         ranks[member] = (host_rank, site_counts[site, host_rank])
-    ordered, shard_count = sorted(servers, key=ranks.__getitem__), config.cluster.shard_count
-    hosts = [member for member in ordered if not member.exclusion][:shard_count] or ordered[
-        :shard_count
-    ]
-    return hosts, [member for member in ordered if member not in hosts]
+    return sorted(servers, key=ranks.__getitem__)
 
 
-def place_shards(
-    servers: list[Member], shard_count: int, replicas: dict[str, Stores]
-) -> list[Member]:
-    """Return each shard's server: evenly, on its own index or else on a replica if possible."""
-    placement = {member.peer.index: member for member in servers if member.peer.index < shard_count}
+def _assign_shards(
+    placement: dict[int, Member],
+    shards: list[int],
+    servers: list[Member],
+    replicas: dict[str, Stores],
+) -> None:
+    """Add `shards` evenly: each on the server with its index, or else on a replica if possible."""
     loads = Counter(placement.values())
-    for shard in range(shard_count):
-        if shard not in placement:
-            holders = list(replicas.get(get_shard_part_name(shard), {}).values())
-            costs = {member: (loads[member], member not in holders) for member in servers}
-            placement[shard] = min(costs, key=costs.__getitem__)
-            loads[placement[shard]] += 1
-    return [placement[shard] for shard in range(shard_count)]
+    holders = {i: list(replicas.get(get_shard_part_name(i), {}).values()) for i in shards}
+    preferences = [(item.peer.index, item) for item in servers if item.peer.index in holders]
+    preferences += [(i, item) for i in shards for item in holders[i] if item in servers]
+    for shard, member in preferences:
+        if shard not in placement and not loads[member]:
+            placement[shard], loads[member] = member, 1
+    for shard in (shard for shard in shards if shard not in placement):
+        costs = {member: (loads[member], member not in holders[shard]) for member in servers}
+        placement[shard] = min(costs, key=costs.__getitem__)
+        loads[placement[shard]] += 1
 
 
 def _is_first_worker(member: Member) -> bool:

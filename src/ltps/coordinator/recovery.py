@@ -23,7 +23,7 @@ from ltps.coordinator.errors import (
 )
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
-from ltps.coordinator.placement import place_shards, select_servers
+from ltps.coordinator.placement import place_shards
 from ltps.coordinator.replicas import (
     REPLICA_COUNT,
     Stores,
@@ -204,10 +204,11 @@ class RecoveryAttempt:
 
     def _start_restore(self, servers: list[Member]) -> None:
         replicas, manifest = self._find_replicas(), self._catalog.manifest
-        shard_count = self._cluster.config.cluster.shard_count
-        hosts, self._spare_servers = select_servers(servers, self._cluster.config)
-        self._shard_servers = place_shards(hosts, shard_count, replicas)
-        self._restoring = hosts + self._spare_servers
+        layout = Layout.from_config(self._model, self._cluster.config)
+        sites = self._cluster.config.cluster.sites
+        self._shard_servers = place_shards(servers, layout, sites, replicas)
+        self._spare_servers = [member for member in servers if member not in self._shard_servers]
+        self._restoring = list(servers)
         worker = self._get_workers()[0]
         self._check_first_worker(worker)
         if manifest is None:
@@ -222,14 +223,11 @@ class RecoveryAttempt:
             sources.sort(key=lambda replica: replica.peer.peer_id not in usable_ids)
             return PartLocation(manifest.checkpoint_id, part, manifest.parts[part], sources)
 
-        layout = Layout.from_config(self._model, self._cluster.config)
-
         def list_sources(shard: int) -> list[int]:
             if manifest is None:
                 return [shard]
             if manifest.placements is None:
                 return list(range(manifest.shard_count))
-            sites = self._cluster.config.cluster.sites
             return list(select_source_slots(layout, sites, manifest.placements, shard))
 
         for member in self._restoring:

@@ -121,8 +121,14 @@ class Launch:
             index = self.connection.coordinator_addresses.index(self.coordinator_address)
             specs.append(ProcessSpec("coordinator", 0, site, directory, index))
         stores = self.host_directory.assign_stores(self.server_count)
+        cluster = self.connection.config.cluster
+        server_sites = cluster.list_server_sites(self.server_count)
+        worker_sites = [
+            cluster.sites[index * len(cluster.sites) // self.worker_count]
+            for index in range(self.worker_count)
+        ]
         for index, paths in enumerate(stores):
-            site, requested_index = self._place_process(index, self.server_count)
+            site, requested_index = self._place_process(index, server_sites)
             directory, *extra_directories = map(str, paths)
             specs.append(
                 ProcessSpec(
@@ -132,14 +138,13 @@ class Launch:
         for index, site in enumerate(self.relay_listeners):
             specs.append(ProcessSpec("relay", index, site, str(self.host_directory.path)))
         for index in range(self.worker_count):
-            site, requested_index = self._place_process(index, self.worker_count)
+            site, requested_index = self._place_process(index, worker_sites)
             directory = str(self.host_directory.path / f"worker-{index}")
             specs.append(ProcessSpec("worker", index, site, directory, requested_index))
         return specs
 
-    def _place_process(self, local_index: int, process_count: int) -> tuple[str, int | None]:
+    def _place_process(self, local_index: int, sites: list[str]) -> tuple[str, int | None]:
         """Return the site and the cluster-wide index, or None if the coordinator assigns it."""
         if not self.is_whole_cluster:
             return self.connection.site, None
-        sites = self.connection.config.cluster.sites
-        return sites[local_index * len(sites) // process_count], local_index
+        return sites[local_index], local_index
