@@ -49,7 +49,9 @@ def compute_gradient(partition: int, step: int, values: np.ndarray) -> np.ndarra
     return (noise + np.sign(values)).astype(np.float32)
 
 
-def iterate_reference_states(worker_count: int, shard_count: int, site_count: int) -> Iterator[list[ShardState]]:
+def iterate_reference_states(
+    worker_count: int, shard_count: int, site_count: int
+) -> Iterator[list[ShardState]]:
     """Yield the shards of a run without faults before step 0, 1, 2, ..."""
     from tests.support.initial_rows import encode_initial_rows  # Not on a worker's import path.
 
