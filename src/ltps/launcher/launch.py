@@ -50,7 +50,7 @@ class Launch:
 
     def __post_init__(self) -> None:
         indices = filter(self._can_use_relay, range(self.worker_count))
-        sites = Counter(self._place_process(index, self.worker_count)[0] for index in indices)
+        sites = Counter(self._place_process("worker", index)[0] for index in indices)
         self.relay_listeners.update((site, create_listener()) for site in sites if sites[site] > 1)
         counts = {"worker": self.max_worker_count, "server": self.server_count, "relay": len(sites)}
         for role in get_args(ProcessRole):
@@ -121,14 +121,8 @@ class Launch:
             index = self.connection.coordinator_addresses.index(self.coordinator_address)
             specs.append(ProcessSpec("coordinator", 0, site, directory, index))
         stores = self.host_directory.assign_stores(self.server_count)
-        cluster = self.connection.config.cluster
-        server_sites = cluster.list_server_sites(self.server_count)
-        worker_sites = [
-            cluster.sites[index * len(cluster.sites) // self.worker_count]
-            for index in range(self.worker_count)
-        ]
         for index, paths in enumerate(stores):
-            site, requested_index = self._place_process(index, server_sites)
+            site, requested_index = self._place_process("server", index)
             directory, *extra_directories = map(str, paths)
             specs.append(
                 ProcessSpec(
@@ -138,13 +132,16 @@ class Launch:
         for index, site in enumerate(self.relay_listeners):
             specs.append(ProcessSpec("relay", index, site, str(self.host_directory.path)))
         for index in range(self.worker_count):
-            site, requested_index = self._place_process(index, worker_sites)
+            site, requested_index = self._place_process("worker", index)
             directory = str(self.host_directory.path / f"worker-{index}")
             specs.append(ProcessSpec("worker", index, site, directory, requested_index))
         return specs
 
-    def _place_process(self, local_index: int, sites: list[str]) -> tuple[str, int | None]:
+    def _place_process(self, role: ProcessRole, local_index: int) -> tuple[str, int | None]:
         """Return the site and the cluster-wide index, or None if the coordinator assigns it."""
         if not self.is_whole_cluster:
             return self.connection.site, None
-        return sites[local_index], local_index
+        cluster = self.connection.config.cluster
+        if role == "server":
+            return cluster.list_server_sites(self.server_count)[local_index], local_index
+        return cluster.sites[local_index * len(cluster.sites) // self.worker_count], local_index
