@@ -42,7 +42,7 @@ def check_record(
         f"{len(history.first_steps)} generations, {len(history.checkpoints)} checkpoints "
         f"up to step {history.checkpoints[-1].step}\n"
         f"applied elements by age: {age_counts.tolist()}\n"
-        f"never applied on the worst link: {checker.delivery.measure_unapplied_fraction():.2%}\n"
+        f"never applied in the worst site: {checker.delivery.measure_unapplied_fraction():.2%}\n"
         f"skipped batches by partition: {find_skipped_batches(history).sum(axis=0).tolist()}\n"
         f"step time in ms (median, p99, max): {np.percentile(times_ms, [50, 99, 100]).round()}\n"
         f"worker steps over the deadline: {miss_count}"

@@ -29,9 +29,10 @@ class PromiseChecker:
         counts = record.TABLE_ROW_COUNT, record.DENSE_ROW_COUNT
         rows = np.hstack([windows * count + np.arange(count) for count in counts])
         segments = np.tile(np.repeat([1, 0], counts), step_count)
-        layout = Layout(ModelSpec([], []), cluster["shard_count"])
+        shard_count = cluster["shard_count"]
+        layout = Layout(ModelSpec([], []), shard_count, min(len(cluster["sites"]), shard_count))
         self.shards = layout.locate_rows(segments, rows.ravel()).reshape(rows.shape)
-        """Indexed by origin step and row."""
+        """Indexed by origin step and row. A table's row may have left this default shard."""
         if claims.estimate_ratios:
             remove_estimates(self.history, claims, self.shards)
 
@@ -44,15 +45,13 @@ class PromiseChecker:
             for origin_step in range(max(step - self.sync.staleness_bound, 0), step):
                 steps = self.latest_steps[history.slots[generation, origin_step]]
                 steps[(steps == step - 1) & (self.shards[origin_step] == shard)] = step
-        self.delivery = DeliveryChecker(
-            history, self.claims, self.sync, self.shards, self.sync.prefetch_depth >= 2
-        )
+        self.delivery = DeliveryChecker(history, self.claims, self.sync)
         return [
             *self.check_at_most_once(),
             *self.check_worker_versions(),
             *self.check_reads(),
             *self.check_checkpoints(),
-            *self.delivery.check_links(),
+            *self.delivery.check_sites(),
             *check_batches(history, self.claims),
         ]
 

@@ -21,62 +21,45 @@ class Claims(msgspec.Struct):
     has_failures: bool = False
     has_relays: bool = False
     saved_versions: list[tuple[int, int]] = []
-    direct_sites: dict[tuple[int, int, int], set[str]] = {}
-    """Those that used no aggregator, by generation, shard and step, unless the event was lost."""
-    missing_counts: dict[tuple[int, str, int, str, int], int] = {}
-    """Chunks by generation, source site, shard, hop and step."""
+    closed_steps: set[tuple[int, int, int]] = set()
+    """The generation, shard and step of each event that was not lost."""
+    missing_counts: dict[tuple[int, str, str, int], int] = {}
+    """Chunks of partly summed messages, by generation, source site, hop and step."""
+    absent_workers: dict[tuple[int, str, int], set[str]] = {}
+    """By generation, source site and step."""
     max_missing_fraction: float = 0.0
     """Of any site at any hop and step."""
-    discarded_counts: dict[tuple[int, str, int | None, int], int] = {}
-    """Blocks by generation, site, shard and origin step."""
     empty_steps: list[tuple[int, int, int]] = []
     """The generation, shard and step of each step that closed without a worker."""
     estimate_ratios: dict[tuple[int, int, int], float] = {}
     """By generation, shard and step."""
-    aggregator_losses: list[tuple[int, str, int, int]] = []
-    """The generation, site, shard and step at which a lost aggregator was replaced."""
-    abandoned_counts: dict[tuple[int, str, int, int], int] = {}
-    """The part of `discarded_counts` that had been sent to a lost server."""
-
-
-def _find_direct_sites(event: dict[str, Any]) -> set[str]:
-    """After a handover, the shard's own site may still use an aggregator."""
-    groups = [group for group in event["messages"] if group["step"] == event["step"]]
-    aggregated_sites = {group["site"] for group in groups if group["sender_role"] == "server"}
-    return {group["site"] for group in groups} - aggregated_sites
 
 
 def collect_claims(output_directory: Path) -> Claims:
     report = json.loads(run_ltps("report", output_directory, "--json").stdout)
     claims = Claims({key: report[key] for key in REPORT_KEYS})
-    missing_counts, discarded_counts, control_events = Counter(), Counter(), []
+    missing_counts, control_events = Counter(), []
     for event in read_events(output_directory):
-        generation, site, shard = event.get("generation"), event["site"], event.get("shard")
+        generation, shard = event.get("generation"), event.get("shard")
         if event["node"].startswith("coordinator"):
             control_events.append(event)
-        elif event["event"] == "gradient_discarded":
-            key, count = (generation, site, shard, event["origin_step"]), event["block_count"]
-            discarded_counts[key] += count
-            if event["reason"] == "lost_server":
-                claims.abandoned_counts[key] = claims.abandoned_counts.get(key, 0) + count
         elif event["event"] == "step_closed":
             hop, step = event["hop"], event["step"]
             claims.has_relays |= hop == "relay"
             for counts in event["sites"] if hop != "relay" else ():
-                missing_counts[generation, counts["site"], shard, hop, step] += counts["missing"]
+                site = counts["site"]
+                missing_counts[generation, site, hop, step] += counts["missing"] - counts["absent"]
+                names = claims.absent_workers.setdefault((generation, site, step), set())
+                names.update(name for name in counts["absent_senders"] if name.startswith("worker"))
                 fraction = counts["missing"] / max(counts["expected"], 1)
                 claims.max_missing_fraction = max(claims.max_missing_fraction, fraction)
             if hop == "shard":
-                claims.direct_sites[generation, shard, step] = _find_direct_sites(event)
+                claims.closed_steps.add((generation, shard, step))
                 if event["estimate_ratio"]:
                     claims.estimate_ratios[generation, shard, step] = event["estimate_ratio"]
                 if event["hyperparameter_checksum"] is None:
                     claims.empty_steps.append((generation, shard, step))
-        elif event["event"] == "aggregator_lost":
-            claims.aggregator_losses.append(
-                (generation, event["source_site"], shard, event["step"])
-            )
-    claims.missing_counts, claims.discarded_counts = dict(missing_counts), dict(discarded_counts)
+    claims.missing_counts = dict(missing_counts)
     control_events.sort(key=lambda event: event["time"])
     for event in control_events:
         if event["event"] == "job_started":

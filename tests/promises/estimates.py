@@ -34,7 +34,7 @@ def remove_estimates(history: History, claims: Claims, shards: np.ndarray) -> No
         keys = [(generations[last_step], shard, last_step) for shard in range(shard_count)]
         # A killed server's last ratios are unknown. A rollback undoes those steps.
         item.is_exact = item.source == "checkpoint" or all(
-            key in claims.direct_sites for key in keys
+            key in claims.closed_steps for key in keys
         )
         gradients = record.get_gradient(generations) / history.worker_count
         values = _convert_values(item, shards, gradients, ratios[index], rates[index], bound)

@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.exchange.test_compensation import EXPIRING_DEADLINE_MS
 from tests.promises import record
 from tests.promises.checks import PromiseChecker
 from tests.promises.cluster import WORKER_COUNT, TracedCluster
@@ -70,9 +69,10 @@ def test_late_workers_of_a_large_site_get_estimates_that_leave_no_trace(jobs):
 
 
 def test_values_alone_reveal_a_job_that_exceeds_the_loss_limit(jobs):
+    """A slow uplink leaves a part of each message of worker 0 for the next step."""
     settings = {**ROW_SETTINGS["shared_rows"], "job.step_count": 40, "sync.loss_limit": 0.25}
-    settings["sync.step_deadline_ms"] = EXPIRING_DEADLINE_MS
-    checker = run_lossy_job(jobs, settings, [{"drop": 0.2}])
+    settings["sync.step_deadline_ms"] = 100
+    checker = run_lossy_job(jobs, settings, [{"drop": 0.2}, {"source": "worker:0", "rate_mbit": 1}])
     assert checker.find_violations() == []
     checker.sync = checker.sync.model_copy(update={"loss_limit": 0.125})
     violations = checker.find_violations()
@@ -136,65 +136,41 @@ def test_checker_allows_each_hop_its_limit_and_only_logged_loss(lossy_checker):
     assert checker.find_violations() == []
     history, claims = checker.history, checker.claims
     generation = history.checkpoints[-1].generation
-    # Workers 0 and 1 and shard 0 are in site a, and workers 2 and 3 in site b. A worker's or an
-    # aggregator's message has 25 chunks, so the limits are 6 chunks of 50 and 3 of 25.
+    # Workers 0 and 1 are in site a, and workers 2 and 3 in site b. Two hops may omit 19 of a site's
+    # 150 elements, and a chunk has a part of at most 2.25 rows.
     for workers, row_count, applied_step, logged_counts, expected in [
-        ([0], 6, 56, {"shard": 6}, set()),
-        ([0], 7, 56, {"shard": 7}, {"over the loss limit"}),
-        ([0], 6, 56, {"shard": 5}, {"unlogged loss"}),
-        ([0], 1, NEVER, {"shard": 1}, {"unlogged discard"}),
+        ([0], 19, 56, {"aggregator": 9}, set()),
+        ([0], 20, 56, {"aggregator": 9}, {"over the loss limit"}),
+        ([0], 19, 56, {"aggregator": 8}, {"unlogged loss"}),
+        ([0], 1, NEVER, {"aggregator": 1}, {"unapplied gradient"}),
         ([2], 1, 56, {}, {"unlogged loss"}),
-        ([2], 10, 56, {"aggregator": 10}, {"over the loss limit"}),
-        ([2, 3], 3, 56, {"shard": 3}, set()),
-        ([2, 3], 7, 56, {"shard": 7}, {"over the loss limit"}),
-        ([2, 3], 6, 56, {"aggregator": 6, "shard": 3}, set()),
-        ([2, 3], 7, 56, {"aggregator": 6, "shard": 3}, {"over the loss limit", "unlogged loss"}),
+        ([2, 3], 9, 56, {"shard": 4}, set()),
+        ([2, 3], 10, 56, {"shard": 5}, {"over the loss limit"}),
+        ([2, 3], 9, 56, {"aggregator": 4, "shard": 2}, set()),
+        ([2, 3], 10, 56, {"aggregator": 4, "shard": 2}, {"over the loss limit", "unlogged loss"}),
     ]:
         site = "ab"[workers[0] // 2]
-        claims.discarded_counts = {}
+        claims.absent_workers = {}
         claims.missing_counts = {
-            (generation, site, 0, hop, 55): count for hop, count in logged_counts.items()
+            (generation, site, hop, 55): count for hop, count in logged_counts.items()
         }
-        rows = np.flatnonzero(checker.shards[55] == 0)[:row_count]
         history.applied_steps[:] = history.slot_versions[:, 1, None, None]
-        history.applied_steps[history.slots[generation, 55]][np.ix_(workers, rows)] = applied_step
-        assert list_kinds(checker.delivery.check_links()) == expected, (workers, row_count)
+        history.applied_steps[history.slots[generation, 55], workers, :row_count] = applied_step
+        assert list_kinds(checker.delivery.check_sites()) == expected, (workers, row_count)
     # Values bound only the sum over two hops, so each hop's logged fraction is checked too.
     history.applied_steps[:] = history.slot_versions[:, 1, None, None]
     claims.max_missing_fraction = 4 / 25
-    assert list_kinds(checker.delivery.check_links()) == {"over the loss limit"}
-
-
-def plant_unlogged_discard(lossy_checker):
-    """Return a checker in which a row of worker 2 and step 55 was never applied."""
-    checker = copy.deepcopy(lossy_checker)
-    assert checker.find_violations() == []
-    history, claims = checker.history, checker.claims
-    generation = history.checkpoints[-1].generation
-    history.applied_steps[:] = history.slot_versions[:, 1, None, None]
-    row = np.flatnonzero(checker.shards[55] == 0)[0]
-    history.applied_steps[history.slots[generation, 55], 2, row] = NEVER
-    claims.discarded_counts, claims.missing_counts = {}, {}
-    return checker
+    assert list_kinds(checker.delivery.check_sites()) == {"over the loss limit"}
 
 
 def test_checker_allows_a_killed_worker_to_lose_only_its_last_steps(lossy_checker):
-    checker = plant_unlogged_discard(lossy_checker)
+    checker = copy.deepcopy(lossy_checker)
+    assert checker.find_violations() == []
+    history = checker.history
+    history.applied_steps[history.slots[history.checkpoints[-1].generation, 55], 2, 0] = NEVER
     checker.claims.has_failures = True
-    [run] = [run for run in checker.history.runs.values() if run[0].worker_index == 2]
+    [run] = [run for run in history.runs.values() if run[0].worker_index == 2]
     for last_step, is_allowed in (60, False), (59, True):
         del run[last_step + 1 :]
-        assert ("unlogged discard" not in list_kinds(checker.delivery.check_links())) == is_allowed
-
-
-def test_checker_allows_a_killed_aggregator_to_lose_only_its_last_steps(lossy_checker):
-    checker = plant_unlogged_discard(lossy_checker)
-    claims, generation = checker.claims, checker.history.checkpoints[-1].generation
-    for lost_step, expected in [
-        (56, set()),
-        (57, {"unlogged loss"}),
-        (60, {"unlogged loss"}),
-        (61, {"unlogged loss", "unlogged discard"}),
-    ]:
-        claims.aggregator_losses = [(generation, "b", 0, lost_step)]
-        assert list_kinds(checker.delivery.check_links()) == expected, lost_step
+        kinds = list_kinds(checker.delivery.check_sites())
+        assert ("unapplied gradient" not in kinds) == is_allowed

@@ -1,25 +1,23 @@
 """Each test plants a bug in production code, which the oracle must find without the verifier."""
 
 import contextlib
+import dataclasses
 import random
 from pathlib import Path
 
-import msgspec
 import pytest
-from ltps.exchange.pull.shard_rows import ShardRows
-from ltps.exchange.pull.step_rows import Lookup
-from ltps.exchange.push import discards
-from ltps.exchange.push import gradient_sender as sender
-from ltps.exchange.push.close_rule import CloseRule
-from ltps.exchange.shard import Shard
 
 from ltps.coordinator.catalog import Catalog
+from ltps.exchange.hop.close_rule import CloseRule
+from ltps.exchange.hop.inbox import Inbox
 from ltps.exchange.hop.lateness import LatenessBudget
-from ltps.exchange.worker.worker import WorkerExchange
+from ltps.exchange.owner.owned_rows import OwnedRows
+from ltps.exchange.owner.owner import Owner
+from ltps.exchange.worker import worker
+from ltps.exchange.worker.reads import DenseReads
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
-from ltps.simulation.counter_oracle import CounterOracle
 from ltps.simulation.disk import OpenFile, ProcessKilled, SimulatedDisk
 from ltps.simulation.metadata import SimulatedMetadataStore
 
@@ -46,74 +44,95 @@ SCENARIO = Scenario(
 
 
 @pytest.fixture
-def expiring_gradients(monkeypatch):
-    """Makes the late gradients of worker 1 expire, since hops do not wait for them."""
-    monkeypatch.setattr(CloseRule, "_awaits_expiring_gradients", lambda *arguments: False)
-    monkeypatch.setattr(LatenessBudget, "list_indebted_senders", lambda *arguments: [])
+def use_each_encoding():
+    """Replaces that of conftest.py, since SCENARIO has its own encoding."""
 
 
-def assert_violation(text):
-    violations = run_scenario(SCENARIO).oracle_violations
+def assert_violation(text, scenario=SCENARIO):
+    violations = run_scenario(scenario).oracle_violations
     assert any(text in violation for violation in violations), violations
 
 
-def test_scenario_exercises_every_check_and_passes_without_a_bug(expiring_gradients):
+def test_scenario_exercises_every_check_and_passes_without_a_bug():
     result = run_scenario(SCENARIO)
     assert not result.violations
-    for name in "counted_cells", "discarded_cells", "pulled_rows", "restored_shards":
+    for name in "counted_cells", "pulled_rows", "restored_shards":
         assert result.counts[name], name
-    # Missing discard events are checked in the last generation only.
-    discards = result.get_records("gradient_discarded")
-    assert sum(item["generation"] == 2 and "row_counters" in item["rows"] for item in discards) > 1
+    # Unapplied increments are checked in the last generation only.
+    closed_steps = result.get_records("step_closed", hop="shard", generation=2)
+    assert sum(item["oldest_origin_step"] < item["step"] for item in closed_steps) > 1
 
 
-def test_carrying_accepted_chunks_counts_them_twice(monkeypatch):
-    handle_receipt = sender.GradientSender.handle_receipt
+def test_summing_the_accepted_rows_of_a_partial_message_again_is_found(monkeypatch):
+    accept_partial_message = Inbox.accept_partial_message
 
-    def handle_empty_receipt(self, receipt):
-        handle_receipt(
-            self, msgspec.structs.replace(receipt, missing_indices=list(range(receipt.chunk_count)))
-        )
+    def forget_accepted_rows(self, gathering, part):
+        accept_partial_message(self, gathering, part)
+        gathering.inflows[part.client].partial = None
 
-    monkeypatch.setattr(sender.GradientSender, "handle_receipt", handle_empty_receipt)
-    assert_violation("no worker has an unapplied increment")
+    scenario = dataclasses.replace(SCENARIO, rules=[FaultRule(source="worker:1", rate_mbit=0.2)])
+    assert not run_scenario(scenario).violations
+    monkeypatch.setattr(Inbox, "accept_partial_message", forget_accepted_rows)
+    assert_violation("no worker has an unapplied increment", scenario)
 
 
-def test_unlogged_discard_is_found(monkeypatch, expiring_gradients):
-    monkeypatch.setattr(sender, "log_discarded_chunks", lambda *arguments, **options: None)
-    assert_violation("nor logged as discarded")
+def test_dropped_late_gradient_is_found(monkeypatch):
+    monkeypatch.setattr(Owner, "_add_late_parts", lambda *arguments: None)
+    assert_violation("was neither applied")
+
+
+def test_gradient_beyond_the_staleness_bound_is_found(monkeypatch):
+    monkeypatch.setattr(CloseRule, "_awaits_earlier_steps", lambda *arguments: False)
+    monkeypatch.setattr(LatenessBudget, "list_indebted_senders", lambda *arguments: [])
+    add_late_parts = Owner._add_late_parts
+    monkeypatch.setattr(
+        Owner, "_add_late_parts", lambda self, rows, parts, _: add_late_parts(self, rows, parts, 1)
+    )
+    assert_violation("no worker has an unapplied increment for it within staleness_bound")
 
 
 def test_missing_correction_of_an_early_row_is_found(monkeypatch):
-    monkeypatch.setattr(ShardRows, "_remove_changed_rows", lambda *arguments: None)
+    monkeypatch.setattr(OwnedRows, "remove_changed_rows", lambda *arguments: None)
     assert_violation("of segment 2, whose values match no version")
 
 
 def test_read_that_does_not_wait_for_the_private_stage_is_found(monkeypatch):
-    send_final_replies = ShardRows._send_final_replies
+    send_final_replies = OwnedRows.send_final_replies
 
-    def send_after_the_first_stage(self, item):
-        version, self._version = self._version, self._published_version
-        has_sent, self._version = send_final_replies(self, item), version
-        return has_sent
+    def send_after_the_shared_rows(self):
+        version, self.version = self.version, self.shared_version
+        send_final_replies(self)
+        self.version = version
 
-    monkeypatch.setattr(ShardRows, "_send_final_replies", send_after_the_first_stage)
+    monkeypatch.setattr(OwnedRows, "send_final_replies", send_after_the_shared_rows)
     assert_violation("or the next step had read")
 
 
 def test_second_update_of_a_row_in_one_step_is_found(monkeypatch):
-    monkeypatch.setattr(ShardRows, "find_private_rows", lambda *arguments: {})
-    monkeypatch.setattr(Lookup, "find_private_rows", lambda self, ids: (ids + len(ids)) % 2 == 0)
+    split_table_rows = worker.split_table_rows
+
+    def split_by_own_marks(layout, plan, tables):
+        plan.is_private[: plan.count] = (plan.ids[: plan.count] + plan.count) % 2 == 0
+        return split_table_rows(layout, plan, tables)
+
+    monkeypatch.setattr(worker, "split_table_rows", split_by_own_marks)
+    sum_bucket = Owner._sum_bucket
+
+    def sum_without_marks(self, gathering):
+        self._plans[self.version].is_private[:] = False
+        sum_bucket(self, gathering)
+
+    monkeypatch.setattr(Owner, "_sum_bucket", sum_without_marks)
     assert_violation("which an earlier one had changed")
 
 
 def test_stale_dense_parameters_are_found(monkeypatch):
-    read_dense = WorkerExchange.read_dense
+    begin_read = DenseReads.begin_read
 
-    def read_every_fourth_step(self, dense):
-        read_dense(self, dense.copy() if self.step % 4 else dense)
+    def read_every_fourth_step(self, dense, min_version):
+        begin_read(self, dense.copy() if min_version % 4 else dense, min_version)
 
-    monkeypatch.setattr(WorkerExchange, "read_dense", read_every_fourth_step)
+    monkeypatch.setattr(DenseReads, "begin_read", read_every_fourth_step)
     assert_violation("of segment 0, whose values match no version")
 
 
@@ -164,23 +183,6 @@ def test_power_loss_during_an_atomic_replacement_leaves_either_version():
     assert contents == {*((count, b"old") for count in range(5)), (4, b"new"), (5, b"new")}
 
 
-def test_discarded_rows_that_an_event_only_counts_explain_no_further_row(
-    monkeypatch, expiring_gradients
-):
-    monkeypatch.setattr(discards, "MAX_LOGGED_ROW_COUNT", 1)
-    result = run_scenario(SCENARIO)
-    assert any(item["omitted_row_counts"] for item in result.get_records("gradient_discarded"))
-    assert not result.oracle_violations
-    record_discard = CounterOracle.record_discard
-
-    def record_smaller_counts(self, discard):
-        counts = {name: count - 1 for name, count in discard.omitted_row_counts.items()}
-        record_discard(self, msgspec.structs.replace(discard, omitted_row_counts=counts))
-
-    monkeypatch.setattr(CounterOracle, "record_discard", record_smaller_counts)
-    assert_violation("nor logged as discarded")
-
-
 def test_checkpoint_between_the_stages_of_a_step_is_found_in_the_logs(monkeypatch):
     def serve_request_early(self, *arguments):
         if self.published_version > self.version:
@@ -191,9 +193,9 @@ def test_checkpoint_between_the_stages_of_a_step_is_found_in_the_logs(monkeypatc
         if self.version == scenario.config.job.step_count:
             serve_request(self)
 
-    poll, serve_request = Shard.poll, Shard._serve_snapshot_request
-    monkeypatch.setattr(Shard, "poll", serve_request_early)
-    monkeypatch.setattr(Shard, "_serve_snapshot_request", serve_request_between_stages)
+    poll, serve_request = Owner.poll, Owner._serve_snapshot_request
+    monkeypatch.setattr(Owner, "poll", serve_request_early)
+    monkeypatch.setattr(Owner, "_serve_snapshot_request", serve_request_between_stages)
     scenario = Scenario(workload=WorkloadOptions(embedding_row_count=1000))
     violations = run_scenario(scenario).verification.violations
     assert any("promise 4" in item and "holds updates of step" in item for item in violations)
