@@ -73,7 +73,8 @@ class ServerExchange:
             context.remove_peer(peer_id)
 
     def record_worker_exit(self, peer_id: PeerId) -> None:
-        """Until its eviction, the worker counts as late."""
+        if self._aggregator:
+            self._aggregator.remove_exited_worker(peer_id)
 
     def take_deliveries(self) -> dict[PeerId, Delivery]:
         """Return what the aggregator has accepted of the workers evicted since the last call."""

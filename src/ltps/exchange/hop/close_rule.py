@@ -2,12 +2,12 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
 
 from ltps.exchange.context import Context
-from ltps.exchange.hop.inbox import Gathering, Inbox, Part, StepInbox
-from ltps.exchange.hop.lateness import LatenessBudget, compute_absence_limit
-from ltps.exchange.hop.roster import Client, Roster, create_site_masks, list_worker_names
+from ltps.exchange.hop.inbox import Gathering, Inbox, StepInbox
+from ltps.exchange.hop.lateness import LatenessBudget
+from ltps.exchange.hop.loss_limit import RELAY_ABSENCE_LIMIT, LossLimit, SiteStatus
+from ltps.exchange.hop.roster import Client, Roster, list_worker_names
 from ltps.exchange.hop.step_log import StepLog
 from ltps.exchange.hop.step_timer import StepTimer
 from ltps.exchange.wire.payloads import PRIVATE, Level
@@ -19,40 +19,6 @@ GRACE_FRACTION = 0.05
 REPAIR_ROUND_TRIP_COUNT = 4
 PRIVATE_TIMEOUT_FRACTION = 0.5
 """Of the step timeout. The rest of the computation is left for the replies that follow."""
-RELAY_ABSENCE_LIMIT = 0.5
-"""The next hop counts a relay's late workers against the loss limit."""
-
-
-@dataclass(slots=True)
-class SiteStatus:
-    """What a bucket has of one site's gradient."""
-
-    site: str
-    due_workers: int = 0
-    absent_workers: int = 0
-    silent_clients: list[Client] = field(default_factory=list)
-    """Those of which nothing can be summed."""
-    partials: list[Part] = field(default_factory=list)
-    chunk_count: int = 0
-    """Of the other clients' messages."""
-    lost_count: float = 0.0
-    """The part of `chunk_count` that this hop or an earlier one lacks."""
-
-    @property
-    def absent_fraction(self) -> float:
-        return self.absent_workers.bit_count() / max(self.due_workers.bit_count(), 1)
-
-    @property
-    def absent_chunk_count(self) -> int:
-        """An estimate from the sizes of the other messages."""
-        absent_count = self.absent_workers.bit_count()
-        present_count = max(self.due_workers.bit_count() - absent_count, 1)
-        return max(absent_count, self.chunk_count * absent_count // present_count)
-
-    @property
-    def missing_fraction(self) -> float:
-        absent_count = self.absent_chunk_count
-        return (absent_count + self.lost_count) / max(absent_count + self.chunk_count, 1)
 
 
 class CloseRule:
@@ -63,7 +29,7 @@ class CloseRule:
         self._roster = roster
         self._inbox = inbox
         self._log = log
-        self._site_masks = create_site_masks(context.assignment.partition_sites)
+        self.limit = LossLimit(context, hop, roster, inbox)
         self.timer = StepTimer(context.config)
         self._private_expiry: tuple[int, float] = -1, math.inf
         """The last step whose critical buckets have closed, and its private bucket's timer."""
@@ -89,7 +55,7 @@ class CloseRule:
         if self._awaits_earlier_steps(gathering, now >= expiry_time):
             self._inbox.blocked[gathering] = None
             return expiry_time if now < expiry_time else math.inf
-        if gathering.outstanding:
+        if gathering.outstanding or self.limit.find_exited_workers(gathering):
             if now < expiry_time and not self._may_reach_quorum(gathering):
                 return expiry_time
             partials: dict[Client, PartialPayload] | None = {}
@@ -97,7 +63,7 @@ class CloseRule:
                 partials = self._find_stalled_messages(gathering, now)
             if partials is None:
                 return self._progress[gathering][1]
-            statuses = self.measure_sites(gathering, partials)
+            statuses = self.limit.measure_sites(gathering, partials)
             close_time = max(self._evaluate_site(gathering, item, now) for item in statuses)
             if close_time > now:
                 return min(close_time, expiry_time) if now < expiry_time else close_time
@@ -123,7 +89,7 @@ class CloseRule:
         last_step = gathering.step - (1 if gathering.inbox.is_flush else self._sync.staleness_bound)
         earlier = self._inbox.list_earlier_gatherings(gathering)
         awaited = [item for item in earlier if item.outstanding and item.step <= last_step]
-        for status in self.measure_sites(awaited[0]) if awaited and is_overdue else ():
+        for status in self.limit.measure_sites(awaited[0]) if awaited and is_overdue else ():
             if status.absent_workers or status.lost_count:
                 names = list_worker_names(status.absent_workers)
                 cause: DelayCause = "computing_workers" if names else "loss"
@@ -140,42 +106,6 @@ class CloseRule:
         due_count = len(self._roster.get_due_clients(gathering.step))
         limit = RELAY_ABSENCE_LIMIT if gathering.inbox.omitted_workers else 0
         return due_count - inflow_count <= max(limit, self._sync.loss_limit) * due_count
-
-    def measure_sites(
-        self, gathering: Gathering, partials: dict[Client, PartialPayload] | None = None
-    ) -> list[SiteStatus]:
-        statuses = {site: SiteStatus(site) for site in self._site_masks}
-        due_clients = self._roster.get_due_clients(gathering.step)
-        for client in due_clients.keys() | gathering.inflows.keys():
-            inflow, due_workers = gathering.inflows.get(client), due_clients.get(client, 0)
-            part, is_silent = inflow and inflow.partial, not (inflow and inflow.chunk_count)
-            if partials and client in partials:
-                part = self._inbox.read_partial_message(client, partials[client])
-            if part:
-                provenance = part.header.provenance
-                contributors = int.from_bytes(provenance.contributors, "little")
-                chunk_count, kept_count = part.chunk_count, part.chunk_count - part.missing_count
-                lost_count = chunk_count - kept_count * (1 - provenance.lost_fraction)
-            elif inflow and not is_silent:
-                contributors = due_workers if inflow.is_settled else inflow.contributors
-                chunk_count, lost_count = (
-                    inflow.chunk_count,
-                    inflow.lost_fraction * inflow.chunk_count,
-                )
-            else:
-                contributors, chunk_count, lost_count = 0, 0, 0.0
-            sites = [site for site, mask in self._site_masks.items() if mask & due_workers]
-            for site in sites:
-                status, workers = statuses[site], due_workers & self._site_masks[site]
-                status.due_workers |= workers
-                status.absent_workers |= workers & ~contributors
-                status.chunk_count += chunk_count
-                status.lost_count += lost_count
-                if is_silent and not part:
-                    status.silent_clients.append(client)
-                elif is_silent and part and site == sites[0]:
-                    status.partials.append(part)
-        return list(statuses.values())
 
     def _find_stalled_messages(
         self, gathering: Gathering, now: float
@@ -208,35 +138,39 @@ class CloseRule:
     def _evaluate_site(self, gathering: Gathering, status: SiteStatus, now: float) -> float:
         """Return the time from which a site lets the bucket close, unless its status changes.
 
-        1. A flush waits for everything. So does every step at a staleness bound of 0.
+        1. A flush waits for everything, and for the eviction of a worker that has exited. At a
+           staleness bound of 0, every step waits for all that can still arrive.
         2. A worker is waited for in its first step, and in a model that needs complete steps.
            Without a deadline, so are that model's lost chunks.
         3. The site's missing fraction must be within the loss limit.
         4. Lost chunks are waited for until the timer expires; see `_find_stalled_messages`.
         5. A late worker is waited for until the timer expires, or until shortly after a quorum if
            the lateness budget covers it. One that has spent its own budget is waited for.
+        6. Without an exited worker, the timer sets the pace: each step skips one of its batches.
         """
         inbox, absent_workers = gathering.inbox, status.absent_workers
-        if not (absent_workers or status.lost_count or status.partials):
-            is_exact = inbox.is_flush or not self._sync.staleness_bound
+        is_exact = inbox.is_flush or (gathering.outstanding and not self._sync.staleness_bound)
+        if not (status.missing_workers or status.lost_count or status.partials):
             return math.inf if is_exact else now  # A client's last, empty message is outstanding.
         is_complete = self._inbox.needs_complete_steps
         required_workers = -1 if is_complete else self._roster.get_starting_workers(inbox.step)
         if (
-            inbox.is_flush
-            or not self._sync.staleness_bound
+            is_exact
             or absent_workers & required_workers
-            or (is_complete and not self._sync.step_deadline_ms)
-            or self._exceeds_limit(status)
+            or (is_complete and gathering.outstanding and not self._sync.step_deadline_ms)
+            or self.limit.is_exceeded(status)
         ):
             return self._delay_close(gathering, status, now)
+        wait_time = self._get_expiry_time(gathering)
+        is_paced = status.exited_workers and self._hop != "shard" and gathering.bucket != PRIVATE
+        if is_paced and now < wait_time:
+            return wait_time
         late_workers = absent_workers & ~inbox.omitted_workers
         if not late_workers or (self._hop == "shard" and not status.silent_clients):
             return now
         budget, names = self._budgets[status.site], list_worker_names(late_workers)
         if indebted_names := budget.list_indebted_senders(names):
             return self._delay_close(gathering, status, now, indebted_names)
-        wait_time = self._get_expiry_time(gathering)
         omitted_workers = absent_workers | inbox.omitted_workers & status.due_workers
         fraction = omitted_workers.bit_count() / status.due_workers.bit_count()
         is_covered = fraction <= self._sync.loss_limit and budget.covers(fraction, names)
@@ -247,18 +181,6 @@ class CloseRule:
             wait_time = min(wait_time, quorum_time)
         return wait_time
 
-    def _exceeds_limit(self, status: SiteStatus) -> bool:
-        limit, assignment = self._sync.loss_limit, self._context.assignment
-        if status.absent_workers == status.due_workers:
-            return True
-        if self._hop == "relay":
-            return status.absent_fraction > max(limit, RELAY_ABSENCE_LIMIT)
-        if self._hop == "shard" and not (status.silent_clients or status.partials):
-            return False  # The site's aggregator has applied the limit.
-        partition_count = len(assignment.partition_sites)
-        absence_limit = compute_absence_limit(limit, assignment.unread_count, partition_count)
-        return status.absent_fraction > absence_limit or status.missing_fraction > limit
-
     def _get_grace(self) -> float:
         return GRACE_FRACTION * min(self.timer.timeout_s, 1.0)
 
@@ -268,19 +190,19 @@ class CloseRule:
         """Further chunks may end the delay, but are no input, so this returns a time to poll."""
         if now < self._get_expiry_time(gathering):
             return math.inf
-        cause: DelayCause = "absent_senders" if status.absent_workers else "loss"
+        cause: DelayCause = "absent_senders" if status.missing_workers else "loss"
         if names:
             cause = "computing_workers"
         elif self._hop == "shard" and status.silent_clients:
             names = [client.peer.name for client in status.silent_clients]
-        names = names or list_worker_names(status.absent_workers)
+        names = names or list_worker_names(status.missing_workers)
         self._log.log_delay(gathering.step, status.site, status.missing_fraction, cause, names)
         return now + self._get_grace()
 
     def _end_critical_buckets(self, inbox: StepInbox, now: float) -> None:
         timer, due_workers = self.timer, self._roster.get_due_workers(inbox.step)
         is_in_time = now < timer.expiry_time
-        for site, mask in self._site_masks.items():
+        for site, mask in self.limit.site_masks.items():
             names, due_count = (
                 list_worker_names(inbox.omitted_workers & mask),
                 max((due_workers & mask).bit_count(), 1),

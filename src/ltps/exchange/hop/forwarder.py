@@ -129,6 +129,11 @@ class Forwarder(Hop):
                 self._remove_client(client)
         self._has_roster_changed = True
 
+    def remove_exited_worker(self, peer_id: PeerId) -> None:
+        """Until its eviction, it counts against the loss limit, but no step waits for it."""
+        if peer_id in self._workers:
+            self.set_workers(list(self._workers.values()), {peer_id})
+
     def _list_evicted_members(self, client: Client) -> list[PeerId]:
         members = client.members.values()
         return [m.peer_id for m in members if m.peer_id in self._evicted_ids and not m.delivery]
@@ -357,7 +362,7 @@ class Forwarder(Hop):
             )
         lost_fraction = 0.0
         if gathering.outstanding:
-            statuses = self._rule.measure_sites(gathering)
+            statuses = self._rule.limit.measure_sites(gathering)
             lost_fraction = max(item.lost_count / max(item.chunk_count, 1) for item in statuses)
         contributors = encode_workers(gathering.get_contributors())
         number, gathering.forwarded_count = gathering.forwarded_count, gathering.forwarded_count + 1

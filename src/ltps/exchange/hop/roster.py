@@ -39,6 +39,8 @@ class Roster:
         """This hop's, for the members that are joining."""
         self.hold_step = math.inf
         """No step from this one on closes, since a joining worker may be due in it."""
+        self.removed_members: list[Member] = []
+        """Those whose first hop has ended their membership, after an exit or an eviction."""
         self._first_step = first_step
         self._due_clients: dict[int, dict[Client, int]] = {}
 
@@ -48,6 +50,7 @@ class Roster:
     def apply_changes(self, open_step: int) -> None:
         """Follow a change of any client's members. No bucket from `open_step` on has closed."""
         self._due_clients = {}
+        self.removed_members = [member for member in self.iterate_members() if member.delivery]
         joining = [member for member in self.iterate_members() if member.first_step is None]
         offers, self.offers = self.offers, {}
         for member in joining:
@@ -98,7 +101,7 @@ class Roster:
         return max((client.empty_stop_step for client in self.clients.values()), default=0)
 
 
-def create_mask(members: Iterable[Member]) -> int:
+def create_mask(members: Iterable[Member | Peer]) -> int:
     mask = 0
     for member in members:
         mask |= 1 << member.index

@@ -2,13 +2,13 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 import msgspec
 
 from ltps.exchange.context import Context
 from ltps.exchange.hop.inbox import Part, StepInbox
 from ltps.exchange.hop.link_monitor import LinkMonitor
+from ltps.exchange.hop.loss_limit import SiteStatus
 from ltps.exchange.hop.roster import Client, list_worker_names
 from ltps.exchange.wire.payloads import FIRST_TILE, SHARED
 from ltps.logs.exchange_events import (
@@ -23,9 +23,6 @@ from ltps.logs.exchange_events import (
     StepClosed,
     StepDelayed,
 )
-
-if TYPE_CHECKING:
-    from ltps.exchange.hop.close_rule import SiteStatus
 
 
 @dataclass(slots=True)
@@ -79,7 +76,7 @@ class StepLog:
                 inbox.summed_clients.add(client)
                 group.clients.append(client)
 
-    def record_omissions(self, step: int, status: "SiteStatus") -> None:
+    def record_omissions(self, step: int, status: SiteStatus) -> None:
         record = self._records[step]
         record.missing_fraction = max(record.missing_fraction, status.missing_fraction)
         if status.silent_clients or (status.absent_workers and self._hop != "shard"):

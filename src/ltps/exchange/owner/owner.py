@@ -357,7 +357,7 @@ class Owner(Hop):
         due_workers = self.roster.get_due_workers(gathering.step)
         present_count = (due_workers & gathering.get_contributors()).bit_count()
         late_count = sum(
-            item.absent_workers for item in self._rule.measure_sites(gathering)
+            item.absent_workers for item in self._rule.limit.measure_sites(gathering)
         ).bit_count()
         late_count = min(late_count, int(MAX_ESTIMATED_FRACTION * due_workers.bit_count()))
         if 0 < late_count < present_count:
