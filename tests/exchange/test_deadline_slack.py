@@ -3,8 +3,8 @@
 import dataclasses
 
 import pytest
-from ltps.exchange.aggregator import MAX_PRIVATE_DELAY_S
 
+from ltps.exchange.hop.forwarder import MAX_PRIVATE_DELAY_S
 from ltps.exchange.hop.step_timer import DEADLINE_FRACTION
 from tests.exchange.test_late_workers import SETTINGS, TOPOLOGIES, WORKLOAD, delay_method, run_job
 

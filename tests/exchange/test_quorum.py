@@ -8,10 +8,9 @@ import typing
 
 import numpy as np
 import pytest
-from ltps.exchange.shard_update import complete_rows
 
-from ltps.exchange import shard
 from ltps.exchange.hop.lateness import BUDGET_FRACTION, can_omit_workers
+from ltps.exchange.owner.owner import Owner
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
@@ -247,7 +246,13 @@ def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):
 
 
 def test_oracle_finds_an_estimate_that_is_not_subtracted(monkeypatch):
-    monkeypatch.setattr(shard, "complete_rows", lambda *arguments: complete_rows(*arguments) and {})
+    add_estimate = Owner._add_estimate
+
+    def add_uncorrected_estimate(owner, *arguments):
+        add_estimate(owner, *arguments)
+        owner._corrections.clear()
+
+    monkeypatch.setattr(Owner, "_add_estimate", add_uncorrected_estimate)
     result = run_job(monkeypatch, lambda index, step: index < 2 and step % 5 == 0)
     assert any("no worker has an unapplied increment" in item for item in result.oracle_violations)
 

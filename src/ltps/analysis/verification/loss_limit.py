@@ -122,7 +122,9 @@ class LossLimitCheck(PromiseCheck):
                     f"loss_limit = {limit:g})"
                 )
         for site in event.sites:
-            if site.absent < len(site.absent_senders):
+            # A relay's chunk has several workers, so an absent one may count as less than a chunk.
+            share = event.end_to_end_missing_fraction * event.worker_count
+            if site.absent < len(site.absent_senders) and round(share) < 1:
                 problems.append(f"did not count the absent senders of site {site.site} as missing")
         hop_fraction = min((site.missing_fraction for site in event.sites), default=0)
         if (

@@ -49,10 +49,10 @@ class SiteStatus:
 
     @property
     def absent_chunk_count(self) -> int:
-        """An estimate from the sizes of the other messages."""
+        """An estimate for the logs. It may be 0, since a relay's chunk has several workers."""
         absent_count = self.absent_workers.bit_count()
-        present_count = max((self.due_workers & ~self.missing_workers).bit_count(), 1)
-        return max(absent_count, self.chunk_count * absent_count // present_count)
+        present_count = (self.due_workers & ~self.missing_workers).bit_count()
+        return self.chunk_count * absent_count // present_count if present_count else absent_count
 
     @property
     def missing_fraction(self) -> float:
