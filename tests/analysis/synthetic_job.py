@@ -157,7 +157,6 @@ class SyntheticJob:
                 messages=groups,
                 summed_chunk_count=sent_count - lost_count,
                 oldest_origin_step=step,
-                duplicate_chunk_count=0,
                 refused_chunk_count=0,
                 hyperparameter_checksum=None,
                 divisor=self.worker_count,

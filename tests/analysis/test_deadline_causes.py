@@ -34,8 +34,8 @@ def call_after_delay(*arguments, **options):
 
 setattr(owner, "{2}", call_after_delay)
 """
-SHARD = ("ltps.exchange.push.gradient_receiver", "GradientReceiver", "_close_first_stage")
-PUSH = ("ltps.worker.node", "WorkerNode", "encode_gradient")
+SHARD = ("ltps.exchange.owner.owner", "Owner", "_sum_bucket")
+PUSH = ("ltps.exchange.worker.gradient", "Gradient", "refuse_non_finite")
 
 
 def get_deadline_result(job, expected_exit_code: int) -> dict:
@@ -51,7 +51,6 @@ def test_delay_planted_in_ltps_is_a_violation(jobs, tmp_path, target, function):
     source = PLANTED_DELAY.format(*target, function=function, delay_s=DELAY_S)
     (tmp_path / "sitecustomize.py").write_text(source)
     settings = SETTINGS | {"cluster.shard_count": 1, "cluster.server_count": 2}
-    settings["transport.host_relay"] = False  # A relay would also run the patched receiver.
     job = jobs.run_job(
         jobs.write_job(SCRIPT, settings),
         environment={"PYTHONPATH": str(tmp_path)},

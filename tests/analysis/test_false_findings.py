@@ -76,7 +76,8 @@ def test_loss_counts_exclude_reordered_chunks():
     result = run_scenario(Scenario(0, config, workload, rules))
     assert not result.violations and not result.get_records("link_degraded")
     sites = [site for record in result.get_records("step_closed") for site in record["sites"]]
-    lost_fraction = sum(site["lost"] for site in sites) / sum(site["expected"] for site in sites)
+    sent_count = sum(site["expected"] - site["local"] for site in sites)
+    lost_fraction = sum(site["lost"] for site in sites) / sent_count
     assert lost_fraction == pytest.approx(0.03, abs=0.01)
 
 

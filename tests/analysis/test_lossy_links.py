@@ -23,7 +23,10 @@ def run_job(jobs, aggregation: bool, faults: list[dict], settings: dict | None =
     settings = SETTINGS | {"sync.aggregation": aggregation} | (settings or {})
     job = jobs.run_job(jobs.write_job(SCRIPT, settings), faults=faults)
     closed_steps = job.read_events("step_closed")
-    assert any(event["hop"] == "aggregator" for event in closed_steps) == aggregation
+    aggregated = [event for event in closed_steps if event["hop"] == "aggregator"]
+    assert all(len(event["sites"]) == 1 for event in aggregated) == (
+        aggregation or len(settings["cluster.sites"]) == 1
+    )
     for event in closed_steps:
         for site in event["sites"]:
             assert site["missing"] <= settings["sync.loss_limit"] * site["expected"], event
@@ -32,7 +35,7 @@ def run_job(jobs, aggregation: bool, faults: list[dict], settings: dict | None =
 
 
 def get_delayed_links(job) -> set[tuple[str, int]]:
-    events = job.read_events("step_delayed", hop="shard", cause="loss")
+    events = job.read_events("step_delayed", cause="loss")
     return {(event["source_site"], event["shard"]) for event in events}
 
 

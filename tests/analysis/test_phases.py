@@ -8,10 +8,11 @@ import numpy as np
 import pytest
 
 from ltps.analysis.phases.table import PhaseTable, build_phase_table
-from ltps.analysis.row_locality import RemoteShare, RowLocality
+from ltps.analysis.row_locality import RemoteRows, RemoteShare, RowLocality
 from ltps.analysis.summary_file import load_summary
 from ltps.logs.exchange_events import GradientAccount, GradientForwarded
 from ltps.logs.link_events import TransportCounters
+from ltps.logs.table_events import RowsMoved
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
 from ltps.simulation.workload import WorkloadOptions
@@ -138,7 +139,7 @@ def test_logs_without_phases_give_a_message(tmp_path):
 
 
 def test_remote_share_of_hashed_rows(records):
-    shares = summarize_records(records).row_locality.list_shares()
+    shares = summarize_records(records).row_locality.summarize_rows().sites
     assert [share.site for share in shares] == ["a", "b", "c"]
     assert np.mean([share.first_fraction for share in shares]) == pytest.approx(2 / 3, abs=0.1)
 
@@ -148,7 +149,11 @@ def test_remote_share_has_the_first_step_and_the_last_steps():
     for step in range(100):
         event = GradientForwarded(1, 0, step, GradientAccount(), 200, 140 - step)
         locality.add_forwarded_step("a", event)
-    assert locality.list_shares() == [RemoteShare("a", 0.7, 43 / 200)]
+    for row_count in (0, 1200):
+        locality.add_move(RowsMoved(1, 0, 5, row_count, 400_000))
+    rows = locality.summarize_rows()
+    assert rows == RemoteRows([RemoteShare("a", 0.7, 43 / 200)], 1200, 800_000)
+    assert rows.format_message() == "site a from 70% to 22%; 1,200 rows moved, in 0.8 MB"
 
 
 SLOW_DATA_SCRIPT = """

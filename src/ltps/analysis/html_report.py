@@ -9,7 +9,6 @@ from ltps.analysis import advice, figures, incidents, terminal, text
 from ltps.analysis.delivery import format_link
 from ltps.analysis.phases import rendering
 from ltps.analysis.report import JobReport
-from ltps.analysis.row_locality import describe_remote_rows
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.verification import VerificationResult
 
@@ -47,7 +46,6 @@ def render_html(
         max_link_count=figures.MAX_HEAT_MAP_LINK_COUNT,
         describe_last_nodes=terminal.describe_last_nodes,
         describe_evaluated_step=terminal.describe_evaluated_step,
-        describe_remote_rows=describe_remote_rows,
         describe_phase_table=rendering.describe_table,
         iterate_phase_sections=rendering.iterate_sections,
         format_metrics=terminal.format_metrics,

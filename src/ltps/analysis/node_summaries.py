@@ -67,7 +67,7 @@ class ShardSummary(msgspec.Struct):
     empty_step_count: int = 0
     """Steps that summed no gradient."""
     expected_chunk_count: int = 0
-    missing_chunk_count: int = 0
+    missing_chunk_count: float = 0
     """Before retransmission."""
     end_to_end_missing_sum: float = 0.0
     delayed_steps: StepSet = field(default_factory=StepSet)

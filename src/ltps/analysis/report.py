@@ -12,7 +12,7 @@ from ltps.analysis.degraded_links import (
 )
 from ltps.analysis.incidents import Incident, format_cost, format_incident
 from ltps.analysis.phases.table import PhaseTable
-from ltps.analysis.row_locality import RemoteShare
+from ltps.analysis.row_locality import RemoteRows
 from ltps.analysis.series import Quantiles, divide_or_zero
 from ltps.analysis.status import (
     JobState,
@@ -83,6 +83,7 @@ class JobReport(msgspec.Struct):
     discarded_block_counts: dict[str, int]
     """By reason. Includes the blocks of steps that were recomputed after a rollback."""
     duplicate_chunk_count: int
+    """Datagrams that arrived again, and were ignored."""
     refused_chunk_count: int
     inter_site_bytes_per_step: float
     socket_overflow_count: int
@@ -109,7 +110,7 @@ class JobReport(msgspec.Struct):
     partition_batches: list[BatchCounts]
     site_batches: list[BatchCounts]
     notices: list[str]
-    remote_rows: list[RemoteShare]
+    remote_rows: RemoteRows
     overlap: str | None = None
     """How much computation hid the exchange of rows, and what prevented more."""
     phases: PhaseTable | None = None
@@ -140,7 +141,7 @@ def build_report(
 ) -> JobReport:
     state = get_job_state(summary, is_alive)
     findings = find_bias(summary, summary.delivery)
-    inter_site_bytes = overflow_count = rejected_count = 0
+    inter_site_bytes = overflow_count = rejected_count = duplicate_count = 0
     fault_counts: dict[str, int] = {}
     usage: dict[str, RoleUsage] = {}
     for process in summary.processes.values():
@@ -151,6 +152,7 @@ def build_report(
         inter_site_bytes += sum(sent_bytes[s] for s in sent_bytes if s and s != process.header.site)
         overflow_count += counters.socket_overflow_count
         rejected_count += counters.rejected_datagram_count
+        duplicate_count += counters.duplicate_datagram_count
         for name, count in counters.fault_counts.items():
             fault_counts[name] = fault_counts.get(name, 0) + count
         role_usage = usage.setdefault(process.header.node.partition(":")[0], RoleUsage())
@@ -185,7 +187,7 @@ def build_report(
         ),
         gradient_discarded_fraction=summary.compute_discarded_fraction(),
         discarded_block_counts=summary.count_discarded_blocks(),
-        duplicate_chunk_count=summary.duplicate_chunk_count,
+        duplicate_chunk_count=duplicate_count,
         refused_chunk_count=summary.refused_chunk_count,
         inter_site_bytes_per_step=divide_or_zero(inter_site_bytes, summary.closed_steps.count),
         socket_overflow_count=overflow_count,
@@ -210,7 +212,7 @@ def build_report(
         incidents=incidents,
         usage=usage,
         notices=[notice.message for notice in summary.notices],
-        remote_rows=summary.row_locality.list_shares(),
+        remote_rows=summary.row_locality.summarize_rows(),
         start_time=start_time,
         duration_s=end_time - (start_time or 0.0),
         recomputed_step_count=count_recomputed_steps(summary),

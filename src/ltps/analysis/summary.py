@@ -44,7 +44,7 @@ from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import ProcessStalled, TransportCounters
 from ltps.logs.script_events import ScriptPaused
-from ltps.logs.table_events import DynamicTableChanged, ModelNotice
+from ltps.logs.table_events import DynamicTableChanged, ModelNotice, RowsMoved
 from ltps.logs.training_events import (
     BatchesSkipped,
     BatchExpired,
@@ -116,7 +116,6 @@ class JobSummary(LaunchSummary, msgspec.Struct):
 
     sent_chunk_count: int = 0
     retransmitted_chunk_count: int = 0
-    duplicate_chunk_count: int = 0
     refused_chunk_count: int = 0
     computed_block_count: int = 0
     discarded_block_counts: dict[str, int] = {}
@@ -302,6 +301,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self.add_notice(event)
             case DynamicTableChanged():
                 self.add_table_change(event, header.time)
+            case RowsMoved():
+                self.row_locality.add_move(event)
             case OverlapMeasured():
                 self.overlap.add_event(event)
             case StepCountEstimated():
@@ -411,20 +412,19 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             for group in event.messages:
                 self.relayed_ranges.update(group.senders)
             return
-        self.duplicate_chunk_count += event.duplicate_chunk_count
-        self.refused_chunk_count += event.refused_chunk_count
-        expected_count = missing_count = 0
+        self.refused_chunk_count += event.refused_chunk_count * (not event.is_copy)
         for site in event.sites:
-            expected_count += site.expected
-            missing_count += site.lost + site.absent
+            if event.is_copy or (site.local and not site.transmitted):
+                continue
             link = format_link(f"site:{site.site}", process.header.node)
             if degraded_link := self.degraded_links.get(link):
                 degraded_link.update_duration(event.generation, process.header.monotonic)
             for series in self._get_delivery_series(process):
-                series.links.add_pair(event.step, link, site.lost, site.expected - site.absent)
+                series.links.add_pair(event.step, link, site.lost, site.transmitted)
         if event.hop != "shard":
             return
-        shard = self._get_shard(event.shard)
+        shard, missing_count = self._get_shard(event.shard), event.count_missing_chunks()
+        expected_count = sum(site.expected for site in event.sites)
         if (version := (event.generation, event.step + 1)) > shard.version:
             shard.version, shard.server = version, process.header.node
         shard.closed_step_count += 1

@@ -17,7 +17,6 @@ from ltps.analysis.advice import STEP_PARTS
 from ltps.analysis.delivery import format_link
 from ltps.analysis.incidents import format_cost, format_incident
 from ltps.analysis.report import JobReport
-from ltps.analysis.row_locality import describe_remote_rows
 from ltps.analysis.status import JobStatus
 from ltps.analysis.step_breakdown import StepBreakdown
 from ltps.analysis.text import (
@@ -194,7 +193,7 @@ def render_summary(report: JobReport) -> RenderableType:
         fields += [
             ("Step time", f"{text}\n{_format_breakdown(report.step_breakdown)}".strip()),
             ("Overlap", report.overlap or ""),
-            ("Remote rows", describe_remote_rows(report.remote_rows)),
+            ("Remote rows", report.remote_rows.format_message()),
             ("Deadline", deadline),
         ]
     if report.shards:

@@ -12,7 +12,6 @@ from rich.console import Console
 from ltps.analysis.phases.rendering import render_phases
 from ltps.analysis.phases.table import build_phase_table
 from ltps.analysis.report import JobReport, build_report, read_best_checkpoint
-from ltps.analysis.row_locality import describe_remote_rows
 from ltps.analysis.status import has_live_process
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
@@ -87,13 +86,13 @@ def write_report(
 def _print_phases(output_directory: Path, summary: JobSummary, as_json: bool) -> None:
     if (table := build_phase_table(output_directory, summary)) is None:
         raise ConfigError(f"the logs in {output_directory} have the phases of fewer than 2 steps")
-    shares = summary.row_locality.list_shares()
+    remote_rows = summary.row_locality.summarize_rows()
     if as_json:
-        print_json({"phases": table, "remote_rows": shares})
+        print_json({"phases": table, "remote_rows": remote_rows})
         return
     Console(width=None if sys.stdout.isatty() else PIPED_WIDTH).print(render_phases(table))
-    if shares:
-        print_line(f"Remote rows: {describe_remote_rows(shares)}")
+    if remote_rows.sites:
+        print_line(f"Remote rows: {remote_rows.format_message()}")
 
 
 def _write_html(

@@ -72,6 +72,8 @@ class Context:
         """The duration of a recent step."""
         self.local_items: deque[tuple[int, Payload] | Message] = deque()
         """What a server's aggregator and its owner have sent to each other."""
+        self.local_loss_fraction = 0.0
+        """Of the messages that the aggregator has summed most recently, for its owner's log."""
         self._serial_numbers = itertools.count()
         self._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
 

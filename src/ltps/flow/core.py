@@ -191,6 +191,14 @@ class FlowCore:
     def get_sent_counts(self) -> ChunkCounts:
         return ChunkCounts(int(self._core.sent_chunk_count), int(self._core.repaired_chunk_count))
 
+    def get_delivery_counts(self) -> ChunkCounts:
+        acked_count, lost_count = (
+            self._removed_counts[name].total()
+            + sum(int(remote.connection[name]) for remote in self._remotes.values())
+            for name in ("acked_count", "lost_count")
+        )
+        return ChunkCounts(acked_count + lost_count, lost_count)
+
     def has_undelivered_payloads(self) -> bool:
         return bool(self._outgoing)
 

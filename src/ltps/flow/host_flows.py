@@ -80,5 +80,8 @@ class HostFlows:
     def get_sent_counts(self) -> ChunkCounts:
         return self._remote_flows.get_sent_counts()
 
+    def get_delivery_counts(self) -> ChunkCounts:
+        return self._remote_flows.get_delivery_counts()
+
     def count_unsent_bytes(self) -> int:
         return self._remote_flows.count_unsent_bytes()

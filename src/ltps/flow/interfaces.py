@@ -67,6 +67,9 @@ class Flows(Protocol):
     def get_sent_counts(self) -> ChunkCounts:
         """Return how many chunks were sent to other hosts, and how often one was sent again."""
 
+    def get_delivery_counts(self) -> ChunkCounts:
+        """Return how many sent datagrams acknowledgments cover, and how many were lost."""
+
     def count_unsent_bytes(self) -> int:
         """Return the queued bytes that have not been transmitted once."""
 

@@ -14,6 +14,8 @@ from ltps.tensors.memory import get_pointer, memmove
 _ACK_DELAY_S = 0.002
 """Applies only if the datagram that requests an acknowledgment is lost."""
 _SENDER_EPOCH_S = 2.0
+_REORDER_DECAY = 1 - 1 / 256
+"""Per payload."""
 
 
 @state.array_view
@@ -118,11 +120,23 @@ def _store_symbol(core: Core, slot: Incoming, index: int, source: int, is_repair
 
 
 @jitable
+def _estimate_lost_count(connection: Connection, replaced_count: int) -> int:
+    """Repairs also replace chunks that they have only overtaken, whose recent share is omitted."""
+    late_fraction = min(connection.late_weight / max(connection.replaced_weight, 1.0), 1.0)
+    connection.replaced_weight = _REORDER_DECAY * connection.replaced_weight + replaced_count
+    connection.late_weight *= _REORDER_DECAY
+    connection.loss_remainder += replaced_count * (1 - late_fraction)
+    lost_count = int(connection.loss_remainder)
+    connection.loss_remainder -= lost_count
+    return lost_count
+
+
+@jitable
 def _complete_payload(core: Core, connection: Connection, slot: Incoming) -> None:
     """Pass the buffer's ownership to Python."""
     row = core.completions[core.completion_count * state.COMPLETION_SIZE :]
     row[0], row[1], row[2], row[3] = connection.address, slot.tag, slot.data, slot.payload_size
-    row[4], row[5] = slot.chunk_count, slot.lost_count
+    row[4], row[5] = slot.chunk_count, _estimate_lost_count(connection, slot.lost_count)
     core.completion_count += 1
     slot.state = state.COMPLETE
 
@@ -139,11 +153,17 @@ def _handle_symbol(
     is_new = number > slot.highest_number and (slot.phase != phase or is_restarted)
     if is_new and not _start_payload(slot, header, chunk_size):
         return False
+    index = descriptor >> wire.INDEX_SHIFT & wire.INDEX_MASK
+    is_current = _is_current(slot, header, number, chunk_size)
+    if not descriptor & wire.REPAIR_FLAG:
+        is_awaited = (
+            is_current and index < slot.chunk_count and _view_states(slot)[index] != RECEIVED
+        )
+        connection.late_weight += not is_awaited
     if slot.phase != phase or number <= slot.stale_number:
         return True
     slot.highest_number = max(slot.highest_number, number)
-    if _is_current(slot, header, number, chunk_size):
-        index = descriptor >> wire.INDEX_SHIFT & wire.INDEX_MASK
+    if is_current:
         _store_symbol(core, slot, index, source, descriptor & wire.REPAIR_FLAG != 0)
         if slot.received_count == slot.chunk_count:
             _complete_payload(core, connection, slot)

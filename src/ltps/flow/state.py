@@ -232,6 +232,10 @@ class Connection(Record):
 
     highest_received: int
     highest_arrival_time: float
+    replaced_weight: float
+    late_weight: float
+    """Decaying counts of the chunks that a repair replaced, and of those that arrived after it."""
+    loss_remainder: float
     ack_time: float = math.inf
     sent_ack_number: int
     input_epoch: int = -2

@@ -8,13 +8,14 @@ from ltps.logs.base import Event
 
 Hop = Literal["shard", "aggregator", "relay"]
 DelayCause = Literal["loss", "absent_senders", "discards", "computing_workers"]
+"""Only releases up to 0.4 log "discards"."""
 DiscardReason = Literal[
     "expired", "non_finite", "uncompensated", "lost_server", "rollback", "shutdown"
 ]
 
 
 class MessageGroup(msgspec.Struct, omit_defaults=True):
-    """The sealed messages of one site and one message step."""
+    """The summed messages of one site and one message step."""
 
     site: str
     step: int
@@ -23,14 +24,10 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
     """Inclusive ranges of sender indices."""
     sent_chunk_count: int
     accepted_chunk_count: int
-    """Bits set in the receipts."""
+    """Each counts once. The rest of a partly summed message is in a later event."""
     is_private: bool = msgspec.field(default=False, name="is_cold")
-    """Whether these are late private messages. Others count as a part of the critical ones.
-
-    The key is that of earlier releases, whose logs stay in an output directory.
-    """
     is_dense: bool = False
-    """Whether these are late messages of a dense stage."""
+    """Releases up to 0.4 list a sender again for each late stage, with one of these two flags."""
     relay_ids: list[str] = []
     """Of `senders`, in order. Two relays share an index once its worker has changed hosts."""
 
@@ -40,30 +37,29 @@ class SiteCounts(msgspec.Struct):
 
     site: str
     expected: int
-    """Announced by end markers, plus `absent`."""
+    """The sizes of the messages, plus `absent`."""
     absent: int
-    """The usual message sizes of `absent_senders`."""
+    """An estimate of the message sizes of `absent_senders`."""
     lost: int
-    """Announced chunks whose first transmission did not arrive, less earlier reordered ones."""
+    """The chunks whose first transmission did not arrive."""
     missing: int
-    """`absent` plus the announced chunks that were not accepted, after retransmission."""
+    """`absent` plus the chunks that were not accepted, after repairs."""
     absent_senders: list[str]
     omitted_worker_fraction: float = 0.0
     """The late workers that were not waited for until the step timer: spent lateness budget."""
     omitted_senders: list[str] = []
     """Those of `absent_senders` that make up that fraction."""
-    carried: int = 0
-    """The part of `expected` that has gradient of earlier steps."""
+    local: int = 0
+    """The part of `expected` that an owner got from the aggregator in its own process."""
 
     @property
-    def own(self) -> int:
-        """The step's own chunks, to which the loss limit refers."""
-        return self.expected - self.carried
+    def transmitted(self) -> int:
+        """The chunks that crossed the link."""
+        return self.expected - self.absent - self.local
 
     @property
     def missing_fraction(self) -> float:
-        """An upper bound for the step's own chunks, since a missing one may be a carried one."""
-        return min(self.missing / max(1, self.own), 1.0)
+        return self.missing / max(1, self.expected)
 
 
 class StepClosed(Event, tag="step_closed"):
@@ -79,7 +75,7 @@ class StepClosed(Event, tag="step_closed"):
     interval_ms: float | None
     """Time since the previous close; None for a generation's first step."""
     missing_fraction: float
-    """Before retransmission."""
+    """Before repairs; see `count_missing_chunks`."""
     end_to_end_missing_fraction: float
     """Of the least complete site, after retransmission, including what its aggregator missed."""
     delay_cause: DelayCause | None
@@ -89,9 +85,8 @@ class StepClosed(Event, tag="step_closed"):
     """Includes late messages, whose step is lower."""
     summed_chunk_count: int
     oldest_origin_step: int | None
-    duplicate_chunk_count: int
     refused_chunk_count: int
-    """Stale, malformed, or received after their message was sealed."""
+    """Of evicted senders, since the previous event."""
     hyperparameter_checksum: int | None
     divisor: int = 1
     """Of a shard's sum: `cluster.worker_count`, so that every batch has the same weight."""
@@ -113,6 +108,16 @@ class StepClosed(Event, tag="step_closed"):
     """How long before the close the first tile, and all tiles, had closed."""
     served_shard_count: int = 1
     """The shards for which an aggregator's sum has rows."""
+    local_loss_fraction: float = 0.0
+    """Of the messages that the aggregator in an owner's process has summed."""
+    is_copy: bool = False
+    """A server's shards share their messages, which only the event of the first one lists."""
+
+    def count_missing_chunks(self) -> float:
+        """Return those that were absent, or lost on their last link before this server."""
+        return sum(
+            site.absent + site.lost + site.local * self.local_loss_fraction for site in self.sites
+        )
 
 
 class StepDelayed(Event, tag="step_delayed"):
@@ -160,7 +165,7 @@ class GradientAccount(msgspec.Struct):
     retransmitted_chunk_count: int = 0
     accepted_chunk_count: int = 0
     sealed_chunk_count: int = 0
-    """The chunks of all messages that have a receipt."""
+    """Those whose fate is known. Only in releases up to 0.4 do they exceed the accepted ones."""
     repaired_chunk_count: int = 0
     """Accepted chunks that were retransmitted or recovered from parity."""
     oldest_pending_step: int | None = None

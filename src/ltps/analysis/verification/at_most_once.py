@@ -153,10 +153,10 @@ class AtMostOnceCheck(PromiseCheck):
         receiver.archive_steps(event.step - bound)
 
         accepted_count = sum(group.accepted_chunk_count for group in groups)
-        if event.summed_chunk_count != accepted_count:
+        if event.summed_chunk_count != accepted_count and not event.is_copy:
             self.add_violation(
                 f"{describe_step(log, event)}: summed {event.summed_chunk_count} chunks, "
-                f"but its receipts list {accepted_count} distinct chunks"
+                f"but its messages have {accepted_count} distinct chunks"
             )
         origin_steps = [group.step for group in groups]
         if event.oldest_origin_step is not None:

@@ -122,7 +122,7 @@ class DeadlineCheck(PromiseCheck):
 
     def _check_missing_fraction(self, log: ProcessLog, event: StepClosed) -> None:
         expected_count = sum(site.expected for site in event.sites)
-        fraction = sum(site.lost + site.absent for site in event.sites) / max(1, expected_count)
+        fraction = event.count_missing_chunks() / max(1, expected_count)
         if abs(fraction - event.missing_fraction) > FRACTION_TOLERANCE:
             self.add_violation(
                 f"{describe_step(log, event)}: logged a missing fraction of "

@@ -257,7 +257,9 @@ class EvidenceCollector:
         for site in event.sites:
             for name in site.absent_senders:
                 generation.omitted_steps[name].add(event.step)
-            sent_count = site.expected - site.absent
+            if event.is_copy:
+                continue
+            sent_count = site.transmitted
             evidence.lost_count += site.lost
             evidence.sent_count += sent_count
             lost, sent = link_counts.get((event.shard, site.site), (0, 0))

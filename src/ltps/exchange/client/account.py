@@ -19,6 +19,8 @@ class Account:
         self._context = context
         self._totals = GradientAccount()
         self._initial_counts = context.flows.get_sent_counts()
+        self._delivery_counts = context.flows.get_delivery_counts()
+        self._lost_count = 0.0
         self._pending: dict[int, tuple[int, int]] = {}
         """By step: the numbers of rows and of chunks."""
         self._table_row_count = self._remote_row_count = 0
@@ -57,7 +59,7 @@ class Account:
             totals.pending -= row_count
             totals.applied += row_count
             totals.accepted_chunk_count += chunk_count
-            totals.sealed_chunk_count += chunk_count
+        self._count_lost_chunks()
         # The transport counts repairs for all payloads, so gradients get their share.
         counts, initial = self._context.flows.get_sent_counts(), self._initial_counts
         fraction = (counts.lost_count - initial.lost_count) / max(
@@ -68,6 +70,21 @@ class Account:
         )
         totals.retransmitted_chunk_count = repair_count
         return msgspec.structs.replace(totals, oldest_pending_step=min(self._pending, default=None))
+
+    def _count_lost_chunks(self) -> None:
+        """The newly accepted chunks have had the loss rate of the recent datagrams."""
+        totals, previous = self._totals, self._delivery_counts
+        if chunk_count := totals.accepted_chunk_count - totals.sealed_chunk_count:
+            counts = self._delivery_counts = self._context.flows.get_delivery_counts()
+            datagram_count = max(counts.chunk_count - previous.chunk_count, 1)
+            self._lost_count += (
+                chunk_count * (counts.lost_count - previous.lost_count) / datagram_count
+            )
+            totals.sealed_chunk_count += chunk_count
+            repaired_count = totals.repaired_chunk_count
+            totals.repaired_chunk_count += min(
+                max(round(self._lost_count) - repaired_count, 0), chunk_count
+            )
 
     def close(
         self, shard: int | None, stop_step: int, reason: DiscardReason, is_evicted: bool = False

@@ -104,6 +104,8 @@ class Hop(abc.ABC):
         now: float,
     ) -> None:
         if (client := self.roster.clients.get(source)) is None or client.is_removed:
+            if isinstance(header, GradientHeader):
+                self._log.refused_count += self._context.count_chunks(payload)
             return
         if isinstance(header, GradientHeader):
             self._follow_roster()

@@ -34,6 +34,7 @@ class _Group:
     sent_count: int = 0
     missing_count: int = 0
     lost_count: float = 0.0
+    local_count: int = 0
 
 
 @dataclass(slots=True)
@@ -53,11 +54,13 @@ class _Record:
 
 class StepLog:
     def __init__(self, context: Context, hop: Hop, shards: list[int]) -> None:
-        """A server's shards share their messages, which the event of the first one lists."""
         self._context = context
         self._hop: Hop = hop
         self.shards = shards
         self.served_shard_count = 1
+        self.refused_count = self._repeated_count = 0
+        self._summed_parts: dict[int, set[tuple[object, ...]]] = defaultdict(set)
+        """By step. A part that is summed again adds only to `_repeated_count`."""
         self._records: dict[int, _Record] = defaultdict(_Record)
         self._groups: dict[tuple[int, str, str], _Group] = defaultdict(_Group)
         """By step, site and role."""
@@ -67,14 +70,30 @@ class StepLog:
     def record_parts(self, inbox: StepInbox, parts: list[Part]) -> None:
         """Call this for all that is summed."""
         for part in parts:
-            client = part.client
+            client, header = part.client, part.header
+            key = (
+                client,
+                header.bucket,
+                header.provenance.number,
+                part.chunk_count,
+                part.missing_count,
+            )
+            if key in self._summed_parts[inbox.step]:
+                self._repeated_count += part.chunk_count - part.missing_count
+                continue
+            self._summed_parts[inbox.step].add(key)
             group = self._groups[inbox.step, client.peer.site, client.peer.role]
             group.sent_count += part.chunk_count
             group.missing_count += part.missing_count
             group.lost_count += part.lost_count
+            group.local_count += part.chunk_count * (client.peer == self._context.identity)
             if client not in inbox.summed_clients:
                 inbox.summed_clients.add(client)
                 group.clients.append(client)
+        if self._hop == "aggregator" and parts:
+            groups = [group for key, group in self._groups.items() if key[0] == inbox.step]
+            sent_count = max(sum(group.sent_count for group in groups), 1)
+            self._context.local_loss_fraction = sum(item.lost_count for item in groups) / sent_count
 
     def record_omissions(self, step: int, status: SiteStatus) -> None:
         record = self._records[step]
@@ -126,14 +145,15 @@ class StepLog:
         estimate_ratio: float = 0.0,
     ) -> None:
         """Call this once all buckets of `step` have closed."""
-        context, record = self._context, self._records.pop(step, _Record())
+        context, record = self._context, self._records[step]
         messages = self._take_groups(step, record)
+        summed_count = sum(group.accepted_chunk_count for group in messages) + self._repeated_count
         sites = sorted(record.sites.values(), key=lambda counts: counts.site)
         for counts in sites:
             counts.expected += counts.absent
             counts.missing += counts.absent
             self._monitor_link(step, counts)
-        lost_count = sum(counts.lost + counts.absent for counts in sites)
+        del self._records[step]
         fractions = [record.missing_fraction, *(counts.missing_fraction for counts in sites)]
         event = StepClosed(
             self._hop,
@@ -141,28 +161,35 @@ class StepLog:
             self.shards[0],
             step,
             record.interval_ms,
-            missing_fraction=round(lost_count / max(1, sum(item.expected for item in sites)), 5),
+            missing_fraction=0.0,
             end_to_end_missing_fraction=round(max(fractions), 5),
             delay_cause=min((cause for _, cause in record.delays), default=None),
             worker_count=worker_count,
             sites=sites,
             messages=messages,
-            summed_chunk_count=sum(group.accepted_chunk_count for group in messages),
+            summed_chunk_count=summed_count,
             oldest_origin_step=min((group.step for group in messages), default=None),
-            duplicate_chunk_count=0,
-            refused_chunk_count=0,
+            refused_chunk_count=self.refused_count,
             hyperparameter_checksum=checksum,
             divisor=context.config.cluster.worker_count if self._hop == "shard" else 1,
             estimate_ratio=estimate_ratio,
             served_shard_count=self.served_shard_count,
         )
+        if self._hop == "shard":
+            event.local_loss_fraction = round(context.local_loss_fraction, 5)
+        expected_count = max(sum(counts.expected for counts in sites), 1)
+        event.missing_fraction = round(event.count_missing_chunks() / expected_count, 5)
         if record.arrivals:
             self._add_times(event, record, now)
         context.events.emit(event)
         for shard in self.shards[1:]:
             context.events.emit(
-                msgspec.structs.replace(event, shard=shard, messages=[], summed_chunk_count=0)
+                msgspec.structs.replace(event, shard=shard, messages=[], is_copy=True)
             )
+        self.refused_count = self._repeated_count = 0
+        oldest_step = step - context.config.sync.staleness_bound - 1
+        for key in [key for key in self._summed_parts if key < oldest_step]:
+            del self._summed_parts[key]
 
     def _add_times(self, event: StepClosed, record: _Record, now: float) -> None:
         def measure_lead_ms(time: float) -> float:
@@ -208,14 +235,23 @@ class StepLog:
                 counts.expected += group.sent_count
                 counts.missing += group.missing_count
                 counts.lost += round(group.lost_count)
+                counts.local += group.local_count
         return messages
 
     def _monitor_link(self, step: int, counts: SiteCounts) -> None:
-        monitor, sent_count = self._monitors[counts.site], counts.expected - counts.absent
+        """Loss above the limit has delayed the step until its repairs arrived."""
+        context, monitor, sent_count = (
+            self._context,
+            self._monitors[counts.site],
+            counts.transmitted,
+        )
+        if counts.lost > context.config.sync.loss_limit * (counts.expected - counts.absent):
+            self.log_delay(step, counts.site, counts.lost / sent_count, "loss", [])
         if sent_count and (fraction := monitor.record_step(sent_count, counts.lost)) is not None:
-            link = f"site:{counts.site}", self._context.identity.name, self.shards[0]
             event_type = LinkDegraded if monitor.is_degraded else LinkRecovered
-            self._context.events.emit(event_type(*link, step, round(fraction, 4)))
+            for shard in self.shards:
+                link = f"site:{counts.site}", context.identity.name, shard
+                context.events.emit(event_type(*link, step, round(fraction, 4)))
 
 
 def _compress_indices(indices: list[int]) -> list[tuple[int, int]]:
