@@ -8,6 +8,7 @@ import numpy as np
 from ltps.config.schema import JobConfig, JobSection
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.context import Context
+from ltps.exchange.routing import Routing
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec
@@ -33,7 +34,7 @@ def create_context(row_count=5000, width=8, dense_row_count=0, table_group=None)
     flows = Mock(allocate_payload=lambda peer_id, size: np.empty(size, np.uint8))
     node_context = NodeContext(config, Mock(), None, Mock(), [], "main", "", 0, flows=flows)
     assignment = Assignment(
-        GENERATION, 0, 1400, [create_peer("server", 0)], [], frozenset(), ["main"]
+        GENERATION, 0, 1400, [Routing(0, [create_peer("server", 0)], {})], [], frozenset(), ["main"]
     )
     model = ModelSpec(parameters, (table_group,) if table_group else ())
     return Context(node_context, create_peer("worker", 0), assignment, Layout(model, 1))

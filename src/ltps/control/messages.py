@@ -16,6 +16,7 @@ from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.control.run_identity import HostDescription, RunIdentity
 from ltps.exchange.assignment import Delivery, Outcome, WorkerState
+from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
 from ltps.tensors.row_balance import RowBalance
@@ -31,21 +32,20 @@ class Placement(msgspec.Struct, frozen=True):
     generation: int
     first_step: int
     chunk_size: int
-    shard_servers: list[Peer]
+    routings: list[Routing]
     partition_sites: list[str]
-    spare_servers: list[Peer]
-    """All other servers, with or without aggregators."""
-    routes: dict[str, list[int]]
-    """As in Assignment, but of server indexes."""
+    servers: list[Peer]
+    """With or without work."""
     epoch: int = 0
+    """Increases with every change of `routings` or `servers`."""
 
     @property
-    def servers(self) -> list[Peer]:
-        return list(dict.fromkeys(self.shard_servers + self.spare_servers))
+    def shard_servers(self) -> list[Peer]:
+        return self.routings[0].shard_servers
 
     def get_working_indexes(self) -> set[int]:
-        """Return the indexes of the servers that have a shard or an aggregator."""
-        return {peer.index for peer in self.shard_servers}.union(*self.routes.values())
+        """Return the indexes of the servers that have a shard or an aggregator, now or next."""
+        return {peer.index for routing in self.routings for peer in routing.servers}
 
 
 class PeerDelta(msgspec.Struct, frozen=True):
@@ -84,8 +84,6 @@ class ServerStatus(msgspec.Struct, frozen=True):
     workers: list[Peer]
     initial_workers: list[PeerId]
     fenced: list[PeerId]
-    handover_targets: list[PeerId]
-    """Of this server's frozen shards."""
     exclusion: Exclusion | None
 
 

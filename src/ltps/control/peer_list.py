@@ -70,21 +70,14 @@ class AssignmentDecoder:
             self._set_unread_count(change.unread_count, change.lost_workers, change.substitutes)
         if self.placement is None:
             raise ValueError("the first AssignmentChanged message has no placement")
-        servers = {peer.index: peer for peer in self.placement.servers}
         return Assignment(
             generation=self.placement.generation,
             first_step=self.placement.first_step,
             chunk_size=self.placement.chunk_size,
-            shard_servers=self.placement.shard_servers,
+            routings=self.placement.routings,
             workers=sorted(self.workers.values(), key=lambda peer: peer.index),
             initial_workers=frozenset(self.initial_workers),
             partition_sites=self.placement.partition_sites,
-            spare_servers=self.placement.spare_servers,
-            epoch=self.placement.epoch,
-            routes={
-                site: [servers[index] for index in indexes]
-                for site, indexes in self.placement.routes.items()
-            },
             unread_count=self._unread_count,
             lost_workers=self._lost_workers,
             substitutes=self._substitutes,

@@ -6,6 +6,7 @@ import msgspec
 
 from ltps.control.messages import Exclusion
 from ltps.exchange.assignment import WorkerState
+from ltps.exchange.owner.history import OwnerHistory
 from ltps.link.interfaces import Message, Peer
 
 
@@ -15,11 +16,10 @@ class Handover(msgspec.Struct, frozen=True, array_like=True):
     term: int
     generation: int
     number: int
+    """Of the placement change, which may move several shards."""
     shard: int
     source: Peer
     target: Peer
-    is_urgent: bool
-    """Whether every step waits for the source."""
 
 
 class StartHandover(Message, frozen=True):
@@ -28,20 +28,44 @@ class StartHandover(Message, frozen=True):
     handover: Handover
 
 
-class CancelHandover(Message, frozen=True):
-    handover: Handover
-
-
 class HandoverReport(Message, frozen=True):
     handover: Handover
-    phase: Literal["accepted", "staged", "failed"]
+    phase: Literal["accepted", "caught_up", "failed"]
     error: str = ""
 
 
-class FrozenState(msgspec.Struct, frozen=True, array_like=True):
+class HoldSteps(Message, frozen=True):
+    """Asks an owner for the earliest first step of the next routing, once all copies caught up."""
+
+    generation: int
+    number: int
+
+
+class StepsHeld(Message, frozen=True):
+    """Valid until the change is committed or cancelled, or a later leader sends an assignment."""
+
+    generation: int
+    number: int
+    first_step: int
+
+
+class CancelChange(Message, frozen=True):
+    """Ends the handovers and the hold of a placement change that is not committed."""
+
+    generation: int
+
+
+class RoutingStarted(Message, frozen=True):
+    """The sender's owner has published the first version of a routing."""
+
+    generation: int
+    routing_number: int
+
+
+class FinalState(msgspec.Struct, frozen=True, array_like=True):
     """What belongs to a shard besides its parameters and optimizer state."""
 
-    step: int
+    history: OwnerHistory
     worker_states: bytes | None
     """Of shard 0: a table of indexes into the earlier `HandoverData.worker_states`."""
 
@@ -52,19 +76,17 @@ class HandoverData(Message, frozen=True):
     handover: Handover
     data: bytes
     is_round_end: bool = False
-    frozen_state: FrozenState | None = None
+    final_state: FinalState | None = None
     """Ends the last round."""
-    replay_checksum: int | None = None
-    """Ends a round that is an update log instead of rows: the checksum of the rows it changes."""
     worker_states: list[WorkerState] = msgspec.field(default_factory=list)
-    exchange_state: bytes = b""
-    """A range of the `FrozenShard`, which grows with the dense parameters. In the last round."""
+    index: int = 0
+    """A piece can overtake those of a lower priority."""
+    is_urgent: bool = False
+    """Whether a step may soon wait for the round, so that it must not wait for the disk."""
 
 
 class HandoverDataAcknowledged(Message, frozen=True):
     handover: Handover
-    has_diverged: bool = False
-    """Whether replaying the round gave the target other rows than the source's."""
 
 
 class ExcludeServer(Message, frozen=True):

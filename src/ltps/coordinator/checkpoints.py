@@ -50,12 +50,6 @@ class CheckpointScheduler:
     def __init__(self, cluster: Cluster, generation: RunningGeneration, last_start: float) -> None:
         self.last_start = last_start
         """When the newest saved checkpoint was announced; the interval counts from here."""
-        self.is_paused = False
-        """Set during handovers: the server that gets an announcement takes the snapshot."""
-        self.is_due = False
-        """Whether a checkpoint is about to be announced."""
-        self.is_version_due = False
-        """Whether workers wait for an announcement, which no handover may therefore delay."""
         self.export_manifests: dict[int, Manifest] = {}
         """By step: replicated versions that lack gradient, so that no restore may use them."""
         self.repeated_step: int | None = None
@@ -154,8 +148,7 @@ class CheckpointScheduler:
             return "accepted" if pending.acceptors.issuperset(pending.owners) else "waiting"
         if len(self._pending) >= _MAX_PENDING_COUNT and not self._drop_written_checkpoint():
             return "waiting"
-        self.is_version_due = True
-        if self._generation.servers and not self.is_paused:
+        if self._generation.servers:
             self._announce_checkpoint(announcement)
         return "waiting"
 
@@ -203,7 +196,6 @@ class CheckpointScheduler:
         """Advance the pending checkpoints, and return whether the last has just been saved."""
         self._is_stopping = is_stopping
         self._sample_step()
-        self.is_due, self.is_version_due = self.is_version_due, False
         for pending in list(self._pending.values()):
             if self._is_abandoned(pending) and not pending.announcement.score:
                 self._drop_pending(pending)
@@ -221,8 +213,7 @@ class CheckpointScheduler:
         if self._catalog.is_committed:
             self._repair_replicas()
             has_version = any(item.announcement.score for item in self._pending.values())
-            is_blocked = self.is_paused or self.is_due or has_version
-            if self._generation.servers and self._cluster.model and not is_blocked:
+            if self._generation.servers and self._cluster.model and not has_version:
                 is_requested = requested_step > (saved.checkpoint_id.step if saved else 0)
                 self._schedule_checkpoint(
                     is_urgent=is_urgent or is_stopping or is_requested,
@@ -290,9 +281,9 @@ class CheckpointScheduler:
     def _is_abandoned(self, pending: _PendingCheckpoint) -> bool:
         """Return whether a server that has handed its shards over cannot provide their parts."""
         placement = self._generation.placement
+        owners = {peer for routing in placement.routings for peer in routing.shard_servers}
         return pending.manifest is None and any(
-            (not member.is_responsive or member.exclusion == "disk")
-            and member.peer not in placement.shard_servers
+            (not member.is_responsive or member.exclusion == "disk") and member.peer not in owners
             for member in pending.owners
         )
 
@@ -341,7 +332,6 @@ class CheckpointScheduler:
             return
         is_due = is_urgent or self._has_interval_elapsed()
         if len(self._step_samples) < 2:
-            self.is_due = is_due and pending is None
             return
         step = self._choose_step()
         if config.job.step_count is not None and step >= config.job.step_count:
@@ -371,7 +361,7 @@ class CheckpointScheduler:
             self._max_intermediate_step = max(self._max_intermediate_step, checkpoint_id.step)
         replicas = self._cluster.create_replica_set(checkpoint_id, {})
         pending = _PendingCheckpoint(
-            announcement, replicas, now, now, self._generation.shard_servers
+            announcement, replicas, now, now, self._generation.list_owners(checkpoint_id.step)
         )
         self._pending = {
             key: item
@@ -384,6 +374,8 @@ class CheckpointScheduler:
     def _advance_pending(self, pending: _PendingCheckpoint) -> None:
         replicas, checkpoint_id = pending.replicas, pending.replicas.checkpoint_id
         is_newest = checkpoint_id == max(self._pending)
+        if checkpoint_id.step >= self._generation.placement.routings[0].first_step:
+            pending.owners = self._generation.list_owners(checkpoint_id.step) or pending.owners
         if len(replicas.parts) < len(self._part_names) and (is_newest or not pending.recipients):
             self._send_announcement(pending)
         # Until its first step, a `--restart` holds the parts in memory, and so erases nothing.

@@ -12,6 +12,7 @@ from ltps.coordinator.member import Member
 from ltps.coordinator.readers import ReaderTracker
 from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
 from ltps.exchange.hop.lateness import compute_absence_limit
+from ltps.exchange.routing import select_routing
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
@@ -97,13 +98,13 @@ class RunningGeneration:
         return admitted
 
     def evict_lost_spares(self) -> list[Peer]:
-        """Fence the servers without a shard that are lost or partitioned, and return them."""
-        connectivity = self._cluster.connectivity
+        """Fence the servers without work that are lost or partitioned, and return them."""
+        connectivity, working = self._cluster.connectivity, self.placement.get_working_indexes()
         partitioned = [member.peer for member in self._find_partitioned_servers()]
         lost = [
             peer
-            for peer in self.placement.spare_servers
-            if self._is_server_lost(peer) or peer in partitioned
+            for peer in self.placement.servers
+            if peer.index not in working and (self._is_server_lost(peer) or peer in partitioned)
         ]
         for peer in lost:
             reason = connectivity.describe_failed_paths() if peer in partitioned else _NO_CONTACT
@@ -122,6 +123,11 @@ class RunningGeneration:
     def get_server_members(self) -> list[Member]:
         members = self._membership.members
         return [members[peer.peer_id] for peer in self._server_peers if peer.peer_id in members]
+
+    def list_owners(self, version: int) -> list[Member]:
+        """Return the servers that take the snapshots of `version`."""
+        peers = select_routing(self.placement.routings, version).shard_servers
+        return [member for member in self.servers if member.peer in peers]
 
     def get_active_members(self) -> list[Member]:
         return [item for item in self.get_server_members() if item.peer not in self._idle_servers]
@@ -155,13 +161,11 @@ class RunningGeneration:
         """Return the reason why this generation must be replaced, if there is one."""
         if self._cluster.catalog.generation > self.number:
             return f"a store has granted generation {self._cluster.catalog.generation}"
-        if not self.is_placement_known and (failure := self._adopt_placement()):
-            return failure
+        if not self.is_placement_known:
+            self._adopt_placement()
         # A lost aggregator takes the gradients that it has accepted with it.
-        owners = [peer for peer in self._server_peers if peer not in self._idle_servers]
-        if not self.placement.epoch:  # No aggregator is retiring yet.
-            working_indexes = self.placement.get_working_indexes()
-            owners = [peer for peer in owners if peer.index in working_indexes]
+        working_indexes = self.placement.get_working_indexes()
+        owners = [peer for peer in self._server_peers if peer.index in working_indexes]
         if lost := [peer for peer in owners if self._is_server_lost(peer)]:
             return f"lost {format_names(peer.name for peer in lost)}"
         if any(member.peer in owners for member in self._find_partitioned_servers()):
@@ -348,27 +352,20 @@ class RunningGeneration:
             f"the slowest workers are {format_names(key for key in steps if steps[key] == lowest)}"
         )
 
-    def _adopt_placement(self) -> str | None:
-        """Follow the highest epoch of any server. Return a reason if an owner is uncertain."""
-        statuses = [
-            (status.placement, status.handover_targets)
+    def _adopt_placement(self) -> None:
+        """Follow the highest epoch of any server, since an earlier leader has committed it."""
+        placements = (
+            status.placement
             for member in self._membership.members.values()
             if (status := member.registration.server_status)
             and status.placement
             and status.placement.generation == self.number
-        ]
-        placements = (placement for placement, _ in statuses)
+        )
         self.set_placement(max(placements, key=lambda item: item.epoch, default=self.placement))
-        targets = {peer_id for _, peer_ids in statuses for peer_id in peer_ids}
-        missing = [
-            peer for peer in self._server_peers if peer.peer_id not in self._membership.members
-        ]
-        if not all(map(self._is_server_lost, missing)):
-            return None
-        if names := format_names(peer.name for peer in missing if peer.peer_id in targets):
-            return f"lost {names}, to which an earlier coordinator may have moved a shard"
-        self.is_placement_known = True
-        return None
+        self.is_placement_known = all(
+            peer.peer_id in self._membership.members or self._is_server_lost(peer)
+            for peer in self._server_peers
+        )
 
     def _update_servers(self) -> None:
         working = self.placement.get_working_indexes()

@@ -9,7 +9,12 @@ from ltps.control import messages
 from ltps.control.best_messages import BestMessage, SnapshotAccepted
 from ltps.control.exit_messages import WorkerExited
 from ltps.control.peer_list import PeerList
-from ltps.control.placement_messages import DrainRequested, HandoverReport
+from ltps.control.placement_messages import (
+    DrainRequested,
+    HandoverReport,
+    RoutingStarted,
+    StepsHeld,
+)
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.script_messages import ScriptRequest
 from ltps.control.sequential_messages import GenerationEntered, SequentialStepsRequired
@@ -206,8 +211,10 @@ class JobController:
                 member.entered_generation = message.generation
             case SequentialStepsRequired():
                 self.cluster.sequential_steps.handle_requirement(member, message)
-            case HandoverReport() if self._placement:
-                self._placement.handle_report(message)
+            case HandoverReport() | StepsHeld() if self._placement:
+                self._placement.handle_report(member, message)
+            case RoutingStarted():
+                member.started_routing = message
             case DrainRequested():
                 self._drains.handle_request(member, message)
             case messages.WorkerFinished():
@@ -315,13 +322,9 @@ class JobController:
             self._drains.cancel_drains()
         if not failure:
             placement.update_placement(is_ending)
-        if checkpoints.is_version_due:
-            placement.postpone_handovers("the best checkpoint is being saved")
-        checkpoints.is_paused = placement.has_handovers
         self._run_generation(generation, checkpoints)
         if not (failure or is_ending) and generation.is_assignment_applied():
-            if not checkpoints.is_due:
-                placement.start_handovers()
+            placement.start_change()
             self._slow_servers.exclude_slow_servers(
                 generation.placement, self.step or 0, checkpoints.is_copying()
             )

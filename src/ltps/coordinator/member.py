@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from ltps.checkpoint.format import CheckpointId
 from ltps.control import messages
 from ltps.control.peer_list import PeerList
+from ltps.control.placement_messages import RoutingStarted
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.link.interfaces import Peer
 
@@ -47,6 +48,7 @@ class Member:
     entered_generation: int = 0
     confirmed_generation: int = 0
     """Of the latest SequentialStepsConfirmed."""
+    started_routing: RoutingStarted | None = None
     exclusion: messages.Exclusion | None = None
     keeps_replicas: bool = True
     """False for a server that is leaving or has a slow disk, if enough others remain."""

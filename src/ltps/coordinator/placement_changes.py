@@ -1,14 +1,15 @@
-"""Changes the placement of a running generation: reroutes aggregators and hands shards over.
+"""Changes the placement of a running generation: moves shards, and the slots of aggregators.
 
-A shard has at most one running owner, because:
-- Its source stays frozen from before the target has staged it until a leader decides.
-- Only the leader that started a handover commits it, and never after it has cancelled it.
-- A later leader cancels it only once the target has registered, and so stopped obeying the
-  earlier leader. If the target is lost first, the generation is replaced.
+A change copies its shards, has every owner hold a step, and commits the next routing by sending it.
+It ends once the owners of that routing have started. All servers agree on its first step, because:
+- Only the leader that started a change commits it, and never after it has cancelled it.
+- A later leader first hears from every server that is not lost, and adopts the highest epoch. A
+  server that has registered with it no longer obeys the earlier leader.
 """
 
 import itertools
 from collections import Counter
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -16,15 +17,28 @@ from ltps.control import placement_messages as messages
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
-from ltps.coordinator.rebalancing import plan_routes, plan_shard_moves
-from ltps.coordinator.retiring_aggregators import RetiringAggregators
+from ltps.coordinator.member import Member
+from ltps.coordinator.rebalancing import plan_aggregators, plan_shard_moves
+from ltps.exchange.routing import Routing, SlotRange
 from ltps.link.interfaces import Message, Peer
 from ltps.logs.control_events import HandoverCancelled, HandoverStarted, PlacementChanged
+from ltps.tensors.layout import Layout
 
 _PROBATION_TIMEOUT_COUNT = 4
 """Exceeds the time that it takes to detect a partition around a server that has just joined."""
 _MAX_DIRECT_WORKER_COUNT = 4
 """A larger site keeps aggregators on a slow server, instead of multiplying its link's traffic."""
+
+
+@dataclass
+class _Change:
+    """One that is not committed."""
+
+    number: int
+    handovers: dict[messages.Handover, bool]
+    """Whether each has caught up."""
+    first_steps: dict[Peer, int | None] = field(default_factory=dict)
+    """By current owner, once it is asked: the earliest that it allows."""
 
 
 class PlacementController:
@@ -35,42 +49,46 @@ class PlacementController:
         self._generation = generation
         self._term = term
         self._numbers = itertools.count()
-        self._handovers: dict[messages.Handover, bool] = {}
-        """Whether each is staged."""
+        self._change: _Change | None = None
         self._probation_starts: dict[Peer, float] = {}
         """When each server joined, or last failed to receive a shard."""
         self._failure_count = 0
         self._retry_time = 0.0
-        self._plan_inputs: object = None
-        self._moves: dict[int, Peer] = {}
-        self._retiring = RetiringAggregators(generation)
+        self._eligible: tuple[list[Peer], list[Peer]] = [], []
+        self._balanced_inputs: object = None
+        """Those for which the current routing needs no change."""
+        self._layout: Layout | None = None
+        self.speeds: dict[Peer, float] = {}
+        """Set by the caller: relative to the other servers of a site; 1 if absent."""
 
-    @property
-    def has_handovers(self) -> bool:
-        return bool(self._handovers)
-
-    def handle_report(self, report: messages.HandoverReport) -> None:
-        handover = report.handover
-        if handover not in self._handovers:
+    def handle_report(
+        self, member: Member, report: messages.HandoverReport | messages.StepsHeld
+    ) -> None:
+        if (change := self._change) is None:
             return
-        if report.phase == "accepted":
+        if isinstance(report, messages.StepsHeld):
+            if (report.generation, report.number) == (self._generation.number, change.number):
+                change.first_steps[member.peer] = report.first_step
+        elif (handover := report.handover) not in change.handovers:
+            return
+        elif report.phase == "accepted":
             self._send_message(handover.source, messages.StartHandover(handover))
-        elif report.phase == "staged":
-            self._handovers[handover], self._failure_count = True, 0
+        elif report.phase == "caught_up":
+            change.handovers[handover], self._failure_count = True, 0
         else:
             backoff_s = self._clock.failure_timeout_s * 2 ** min(self._failure_count, 6)
             self._failure_count += 1
             self._retry_time = self._clock.now + backoff_s
             self._probation_starts[handover.target] = self._clock.now
-            self._cancel_handover(handover, report.error)
+            self._cancel_change(change, report.error)
 
     def update_placement(self, is_ending: bool) -> None:
-        """Drop lost servers, add new ones, commit or cancel handovers, and reroute."""
+        """Drop lost servers, add new ones, and advance the running change."""
         generation = self._generation
         if not generation.is_placement_known:
             return
         previous, reasons = generation.placement, []
-        servers, owners = previous.servers, list(previous.shard_servers)
+        servers, routings = previous.servers, previous.routings
         if lost := generation.evict_lost_spares():
             servers = [peer for peer in servers if peer not in lost]
             reasons.append(f"lost {format_names(peer.name for peer in lost)}")
@@ -78,67 +96,106 @@ class PlacementController:
             servers = servers + joined
             self._probation_starts |= dict.fromkeys(joined, self._clock.now)
             reasons.append(f"{format_names(peer.name for peer in joined)} joined")
-        eligible, aggregator_servers = self._select_eligible(servers)
-        for handover in self._take_staged_handovers(eligible, is_ending):
-            owners[handover.shard] = handover.target
-            names = f"{handover.source.name} to {handover.target.name}"
-            reasons.append(f"shard {handover.shard} moved from {names}")
-        if not reasons and generation.get_final_step() is not None:
-            return  # Workers that read final rows get no further epoch once the job has ended.
-        if self._retiring.remove_retired():
-            self._plan_inputs = None
-        if (inputs := (servers, owners, eligible, aggregator_servers)) == self._plan_inputs:
+        self._eligible = self._select_eligible(servers)
+        if len(routings) > 1 and self._has_started(routings[-1]):
+            routings = routings[1:]
+        elif (change := self._change) and (routing := self._advance_change(change, is_ending)):
+            routings = [*routings, routing]
+            reasons += [
+                f"shard {item.shard} moved from {item.source.name} to {item.target.name}"
+                for item in change.handovers
+            ] or ["aggregators moved"]
+        if servers is previous.servers and routings is previous.routings:
             return
-        self._plan_inputs, self._moves = inputs, plan_shard_moves(owners, eligible)
-        routes = plan_routes(previous, owners, aggregator_servers, should_balance=not self._moves)
-        self._retiring.bypass_in_routes(routes, owners)
-        if reasons or routes != previous.routes:
-            placement = msgspec.structs.replace(
-                previous,
-                epoch=previous.epoch + 1,
-                shard_servers=owners,
-                spare_servers=[peer for peer in servers if peer not in owners],
-                routes=routes,
-            )
-            reason, indexes = (
-                "; ".join(reasons) or "aggregators moved",
-                [peer.index for peer in owners],
-            )
-            self._cluster.events.emit(
-                PlacementChanged(generation.number, placement.epoch, reason, indexes)
-            )
-            self._retiring.record_change(previous, placement, self._clock.now)
-            generation.set_placement(placement)
+        epoch = previous.epoch + 1
+        if reasons:
+            indexes = [peer.index for peer in routings[-1].shard_servers]
+            event = PlacementChanged(generation.number, epoch, "; ".join(reasons), indexes)
+            self._cluster.events.emit(event)
+        generation.set_placement(
+            msgspec.structs.replace(previous, epoch=epoch, routings=routings, servers=servers)
+        )
 
-    def start_handovers(self) -> None:
+    def _has_started(self, routing: Routing) -> bool:
+        """Every server must also know `routing`, so that none skips a change."""
+        members, generation = self._membership.members, self._generation
+        expected = messages.RoutingStarted(generation.number, routing.number)
+        return generation.is_assignment_applied() and all(
+            peer.peer_id in members and members[peer.peer_id].started_routing == expected
+            for peer in routing.shard_servers
+        )
+
+    def _advance_change(self, change: _Change, is_ending: bool) -> Routing | None:
+        """Return the routing to commit."""
+        generation, targets = self._generation, [item.target for item in change.handovers]
+        current = generation.placement.routings[0]
+        if lost := [peer for peer in targets if peer not in self._eligible[0]]:
+            self._cancel_change(change, f"{lost[0].name} is no longer available")
+        elif is_ending:
+            self._cancel_change(change, "the job is ending")
+        elif not all(change.handovers.values()):
+            return None
+        elif not change.first_steps:
+            change.first_steps = dict.fromkeys(current.shard_servers)
+            for peer in change.first_steps:
+                self._send_message(peer, messages.HoldSteps(generation.number, change.number))
+        elif None not in change.first_steps.values():
+            moves = {item.shard: item.target for item in change.handovers}
+            owners = [moves.get(shard, peer) for shard, peer in enumerate(current.shard_servers)]
+            self._change = None
+            return Routing(
+                max(filter(None, change.first_steps.values())),
+                owners,
+                self._plan_aggregators(owners),
+                current.number + 1,
+                generation.placement.epoch + 1,
+            )
+        return None
+
+    def start_change(self) -> None:
         """Start the next batch of the planned moves, with at most one for each server."""
-        generation, has_batch = self._generation, bool(self._handovers)
-        busy = {peer for item in self._handovers for peer in (item.source, item.target)}
-        for shard, target in self._moves.items() if self._clock.now >= self._retry_time else ():
+        generation, config, model = self._generation, self._cluster.config, self._cluster.model
+        current, inputs = generation.placement.routings[0], (self._eligible, self.speeds)
+        is_busy = self._change or len(generation.placement.routings) > 1
+        if is_busy or model is None or (current, inputs) == self._balanced_inputs:
+            return
+        layout = self._layout = self._layout or Layout.from_config(model, config)
+        sites = [config.cluster.sites[layout.get_home(i)] for i in range(layout.shard_count)]
+        moves = plan_shard_moves(current.shard_servers, self._eligible[0], sites)
+        has_new_slots = self._plan_aggregators(current.shard_servers) != current.aggregators
+        if not (moves or has_new_slots):
+            self._balanced_inputs = current, inputs
+        # Without its slots, a slow server has more time for its copy.
+        if self._clock.now < self._retry_time or (has_new_slots and self._has_slow_aggregator()):
+            moves = {}
+        if moves or has_new_slots:
+            self._change = _Change(next(self._numbers), {})
+            self._start_handovers(self._change, moves)
+            self._advance_change(self._change, is_ending=False)
+
+    def _has_slow_aggregator(self) -> bool:
+        ranges = self._generation.placement.routings[0].aggregators.values()
+        servers = {item.server for items in ranges for item in items} - set(self._eligible[1])
+        members = self._generation.servers
+        return any(item.peer in servers and item.exclusion in ("cpu", "link") for item in members)
+
+    def _start_handovers(self, change: _Change, moves: dict[int, Peer]) -> None:
+        generation, busy = self._generation, set[Peer]()
+        for shard, target in moves.items():
             source = generation.placement.shard_servers[shard]
-            member = self._membership.members.get(source.peer_id)
-            is_urgent = member is not None and member.exclusion in ("cpu", "link")
-            if busy.isdisjoint((source, target)) and (is_urgent or not has_batch):
+            if busy.isdisjoint((source, target)):
                 busy.update((source, target))
-                handover = messages.Handover(
-                    self._term,
-                    generation.number,
-                    next(self._numbers),
-                    shard,
-                    source,
-                    target,
-                    is_urgent,
-                )
-                self._handovers[handover] = False
+                fields = generation.number, change.number, shard, source, target
+                change.handovers[handover := messages.Handover(self._term, *fields)] = False
                 self._cluster.events.emit(
                     HandoverStarted(generation.number, shard, source.name, target.name)
                 )
                 self._send_message(target, messages.StartHandover(handover))
 
-    def postpone_handovers(self, reason: str) -> None:
-        """Cancel the running handovers, which `start_handovers` repeats."""
-        for handover in list(self._handovers):
-            self._cancel_handover(handover, reason)
+    def _plan_aggregators(self, owners: list[Peer]) -> dict[str, list[SlotRange]]:
+        if self._layout is None:
+            raise RuntimeError("aggregators were planned before the model was declared")
+        return plan_aggregators(self._layout, owners, self._eligible[1], self.speeds)
 
     def _select_eligible(self, servers: list[Peer]) -> tuple[list[Peer], list[Peer]]:
         """Return the `servers` that may own shards, and those that may host aggregators."""
@@ -183,26 +240,13 @@ class PlacementController:
             ]
         return eligible, aggregator_servers
 
-    def _take_staged_handovers(
-        self, eligible: list[Peer], is_ending: bool
-    ) -> list[messages.Handover]:
-        """Cancel the handovers that have become pointless, and return those to commit."""
-        staged = []
-        for handover, is_staged in list(self._handovers.items()):
-            if handover.target not in eligible:
-                self._cancel_handover(handover, f"{handover.target.name} is no longer available")
-            elif is_staged:
-                del self._handovers[handover]
-                staged.append(handover)
-            elif is_ending:
-                self._cancel_handover(handover, "the job is ending")
-        return staged
-
-    def _cancel_handover(self, handover: messages.Handover, reason: str) -> None:
-        del self._handovers[handover]
-        self._cluster.events.emit(HandoverCancelled(handover.generation, handover.shard, reason))
-        for peer in (handover.source, handover.target):
-            self._send_message(peer, messages.CancelHandover(handover))
+    def _cancel_change(self, change: _Change, reason: str) -> None:
+        self._change, number, peers = None, self._generation.number, list(change.first_steps)
+        for handover in change.handovers:
+            self._cluster.events.emit(HandoverCancelled(number, handover.shard, reason))
+            peers += handover.source, handover.target
+        for peer in dict.fromkeys(peers):
+            self._send_message(peer, messages.CancelChange(number))
 
     def _send_message(self, peer: Peer, message: Message) -> None:
         if member := self._membership.members.get(peer.peer_id):

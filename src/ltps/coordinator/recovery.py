@@ -24,6 +24,7 @@ from ltps.coordinator.errors import (
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement import place_shards
+from ltps.coordinator.rebalancing import plan_aggregators
 from ltps.coordinator.replicas import (
     REPLICA_COUNT,
     Stores,
@@ -32,7 +33,8 @@ from ltps.coordinator.replicas import (
     sort_replicas,
 )
 from ltps.coordinator.warm_start import WarmStartSelection
-from ltps.exchange.assignment import ExitCode, compute_routes
+from ltps.exchange.assignment import ExitCode
+from ltps.exchange.routing import Routing
 from ltps.link.burst import PACKET_OVERHEAD
 from ltps.link.frames import TRAILER_SIZE
 from ltps.logs.control_events import GenerationStarted
@@ -265,19 +267,19 @@ class RecoveryAttempt:
     def _start_generation(self) -> RunningGeneration:
         workers, base = self._get_workers(), self._record.base
         servers = self._shard_servers + self._spare_servers
+        config, first_step = self._cluster.config, base.step if base else 0
+        owners = [member.peer for member in self._shard_servers]
+        spares = [member.peer for member in self._spare_servers if not member.exclusion]
+        layout = Layout.from_config(self._model, config)
+        eligible = list(dict.fromkeys(owners + spares)) if config.sync.aggregation else []
         placement = messages.Placement(
             generation=self._record.generation,
-            first_step=base.step if base else 0,
+            first_step=first_step,
             chunk_size=min(member.chunk_size for member in servers + workers),
-            shard_servers=[member.peer for member in self._shard_servers],
+            routings=[Routing(first_step, owners, plan_aggregators(layout, owners, eligible, {}))],
             partition_sites=self._cluster.membership.indexes.get_partition_sites(),
-            spare_servers=[member.peer for member in self._spare_servers],
-            routes={},
+            servers=list(dict.fromkeys(member.peer for member in servers)),
         )
-        if self._cluster.config.sync.aggregation:
-            spare_servers = [member.peer for member in self._spare_servers if not member.exclusion]
-            for site, peers in compute_routes(placement.shard_servers, spare_servers).items():
-                placement.routes[site] = [peer.index for peer in peers]
         self._cluster.events.emit(
             GenerationStarted(
                 generation=placement.generation,

@@ -13,6 +13,7 @@ from ltps.control.messages import LoadReport, Placement, Slot, SlowCause
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
 from ltps.logs.control_events import SlowServerDetected
+from ltps.tensors.slots import SLOT_COUNT
 
 _WINDOW_TIMEOUT_COUNT = 1 / 3
 """A window also lasts for at least one step."""
@@ -139,14 +140,19 @@ class SlowServerDetector:
         self._cluster.membership.exclude_server(member, cause)
 
 
-def _count_senders(placement: Placement) -> Counter[int]:
-    """Return, by server index, the number of gradient messages that it receives in a step."""
-    owners = [peer.index for peer in placement.shard_servers]
-    counts: Counter[int] = Counter()
+def _count_senders(placement: Placement) -> dict[int, float]:
+    """Return, by server index, the gradients that it receives in a step, in shards' sizes."""
+    routing, counts = placement.routings[0], defaultdict[int, float](float)
+    shard_count = len(routing.shard_servers)
     for site, worker_count in Counter(placement.partition_sites).items():
-        for owner, index in zip(owners, placement.routes.get(site, owners), strict=True):
-            counts[index] += worker_count
-            counts[owner] += index != owner
+        start, ranges = 0, routing.aggregators.get(site, ())
+        for item in ranges:
+            counts[item.server.index] += (
+                worker_count * shard_count * (item.stop - start) / SLOT_COUNT
+            )
+            start = item.stop
+        for owner in routing.shard_servers:
+            counts[owner.index] += 1 if ranges else worker_count
     return counts
 
 
@@ -155,7 +161,7 @@ def _compute_reference(
     cause: SlowCause,
     fractions: dict[Member, float],
     placement: Placement,
-    sender_counts: Counter[int],
+    sender_counts: dict[int, float],
 ) -> float:
     """Return the fraction that comparable servers would have with the work of `member`."""
     shard_counts, index = Counter(peer.index for peer in placement.shard_servers), member.peer.index

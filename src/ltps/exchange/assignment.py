@@ -1,10 +1,10 @@
 """What the control plane tells the data plane."""
 
 import enum
-from collections import Counter
 
 import msgspec
 
+from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Peer, PeerId
 
 
@@ -15,27 +15,14 @@ class Assignment(msgspec.Struct, frozen=True):
     first_step: int
     """The restored step: the version of every shard when the generation starts."""
     chunk_size: int
-    shard_servers: list[Peer]
-    """The server that hosts each shard."""
+    routings: list[Routing]
+    """The current one and, until all its owners have started, the next."""
     workers: list[Peer]
     """Live workers, including those that have finished their data."""
     initial_workers: frozenset[PeerId]
     """Workers that take part from `first_step`; any other worker negotiates its first step."""
     partition_sites: list[str]
     """The site of each worker index, live or not."""
-    spare_servers: list[Peer] = []
-    """Servers without a shard. They host their site's aggregators before other servers do.
-
-    A server that hands over its work stays listed until its exchange `is_idle`; one that is no
-    longer in `servers` counts as lost.
-    """
-    epoch: int = 0
-    """Increases with every change of `shard_servers`, `spare_servers` or `routes`."""
-    routes: dict[str, list[Peer]] | None = None
-    """By site: the server that its workers use for each shard. None means `compute_routes`.
-
-    The workers of a site without an entry use the shards directly.
-    """
     unread_count: int = 0
     """Partitions without a reader, for which no hop waits. Only servers are told."""
     lost_workers: list[Peer] = []
@@ -47,22 +34,8 @@ class Assignment(msgspec.Struct, frozen=True):
     """By worker name: the partitions in `unread_count` that have a reader in its steps."""
 
     @property
-    def servers(self) -> list[Peer]:
-        return list(dict.fromkeys(self.shard_servers + self.spare_servers))
-
-
-def compute_routes(shard_servers: list[Peer], spare_servers: list[Peer]) -> dict[str, list[Peer]]:
-    """Return routes in which each site's servers take turns as aggregators of remote shards."""
-    routes = {}
-    for site in dict.fromkeys(server.site for server in shard_servers + spare_servers):
-        shard_counts = Counter({server: 0 for server in spare_servers if server.site == site})
-        shard_counts.update(server for server in shard_servers if server.site == site)
-        routes[site] = list(shard_servers)
-        for shard, server in enumerate(shard_servers):
-            if server.site != site:
-                routes[site][shard] = aggregator = min(shard_counts, key=shard_counts.__getitem__)
-                shard_counts[aggregator] += 1
-    return routes
+    def shard_servers(self) -> list[Peer]:
+        return self.routings[0].shard_servers
 
 
 class Delivery(msgspec.Struct, frozen=True, array_like=True):

@@ -1,5 +1,6 @@
 """What all parts of the exchange in one process share during one generation."""
 
+import copy
 import itertools
 import math
 from collections import deque
@@ -11,6 +12,7 @@ from ltps.exchange.assignment import Assignment
 from ltps.exchange.compact.row_encoding import EncodedRows
 from ltps.exchange.homes.directory import Directory
 from ltps.exchange.plans.plan import Rows
+from ltps.exchange.routing import Routing
 from ltps.exchange.topology import Topology
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
@@ -30,9 +32,9 @@ PREFETCH_PRIORITY, PRIVATE_PRIORITY, EARLY_REPLY_PRIORITY = range(
 )
 
 # A tag has a serial number, or the step and the bucket of a first gradient message.
-_BUCKET_BITS, _SERIAL_BITS = 20, 44
-_FIRST_MESSAGE_FLAG, _LEVEL_SHIFT, _GENERATION_SHIFT = 1 << _SERIAL_BITS, 45, 46
-_GENERATION_MASK = (1 << 17) - 1
+_BUCKET_BITS, _SERIAL_BITS = 20, 40
+_FIRST_MESSAGE_FLAG, _LEVEL_SHIFT, _ROUTING_SHIFT, _GENERATION_SHIFT = 1 << _SERIAL_BITS, 41, 42, 46
+_ROUTING_MASK, _GENERATION_MASK = (1 << 4) - 1, (1 << 17) - 1
 
 
 def get_gradient_priority(bucket: int, is_urgent: bool) -> int:
@@ -47,6 +49,8 @@ def get_tile_priority(bucket: int) -> int:
 
 
 class Context:
+    """That of a worker or relay spans the generation. `derive_context` limits one to a routing."""
+
     def __init__(
         self, node_context: NodeContext, identity: Peer, assignment: Assignment, layout: Layout
     ) -> None:
@@ -60,12 +64,15 @@ class Context:
         self.identity = identity
         self.assignment = assignment
         self.layout = layout
-        self.topology = Topology(self.config, layout, assignment.shard_servers)
+        self.routing = assignment.routings[0]
+        self.routing_number = 0
+        """In tags and states. It stays 0 between a relay and its workers."""
+        self.topology = Topology(self.config, layout, self.routing)
         self.generation = assignment.generation
         self.first_step = assignment.first_step
-        self.directory = Directory(
-            self.topology, identity.peer_id, self.first_step, self.config.sync
-        )
+        self.stop_step: float = math.inf
+        """Of a server's routing, once it knows the next one."""
+        self.directory = self._create_directory()
         self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
         self.is_compact = self.config.transport.encoding == "compact"
         self.step_s = math.inf
@@ -76,6 +83,29 @@ class Context:
         """Of the messages that the aggregator has summed most recently, for its owner's log."""
         self._serial_numbers = itertools.count()
         self._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
+
+    def _create_directory(self) -> Directory:
+        return Directory(self.topology, self.identity.peer_id, self.first_step, self.config.sync)
+
+    def derive_context(self, routing: Routing) -> "Context":
+        context = copy.copy(self)
+        context.routing, context.routing_number = routing, routing.number
+        context.first_step, context.stop_step = routing.first_step, math.inf
+        if routing is not self.routing:
+            context.topology = Topology(self.config, self.layout, routing)
+        context.directory = context._create_directory()
+        context._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
+        context._tag_prefix |= (routing.number & _ROUTING_MASK) << _ROUTING_SHIFT
+        return context
+
+    @property
+    def scope(self) -> tuple[int, int]:
+        """The first fields of a `RoutingMessage`."""
+        return self.generation, self.routing_number
+
+    def has_routing_of(self, tag: int, offset: int = 0) -> bool:
+        """Return whether `tag` belongs to the routing `offset` numbers after this context's."""
+        return not ((tag >> _ROUTING_SHIFT) - self.routing_number - offset) & _ROUTING_MASK
 
     def add_peer(self, peer: Peer) -> None:
         if peer.peer_id != self.identity.peer_id:

@@ -96,6 +96,8 @@ class RelayNode:
             self.workers |= {worker.peer_id: worker for worker in workers}
             forwarder = self._forwarder = self._forwarder or self._start_generation(message)
             forwarder.set_workers(list(self.workers.values()), set())
+        if self._forwarder:
+            self._forwarder.follow_routings(assignment.routings)
 
     def _start_generation(self, message: AssignmentRelayed) -> Forwarder:
         node_context, assignment = self._node_context, message.assignment
@@ -143,7 +145,7 @@ class RelayNode:
     ) -> None:
         if self._forwarder and self._context.read_level(tag) is not None:
             header, values = payloads.read_payload(payload)
-            self._forwarder.handle_payload(source, header, values, payload, counts, now)
+            self._forwarder.handle_payload(source, tag, header, values, payload, counts, now)
 
     def poll(self, now: float) -> float:
         try:

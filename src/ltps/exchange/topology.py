@@ -1,7 +1,7 @@
 """The route of each row, and the division of the dense parameters into tiles.
 
-The shards of a site divide all slots among their servers, so a row has one *aggregator* in each
-site. Only that server needs to know the row's *owner*. Servers are numbered by their lowest shard.
+The servers of a site divide all slots, so a row has one *aggregator* in each site. Only that server
+needs to know the row's *owner*. Servers are numbered as in `Routing.servers`.
 """
 
 import functools
@@ -10,19 +10,20 @@ import numpy as np
 
 from ltps.config.schema import JobConfig
 from ltps.exchange.plans.plan import Mask
+from ltps.exchange.routing import Routing
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
-from ltps.link.interfaces import Peer
 from ltps.tensors.dense_tiles import list_dense_tiles
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
-from ltps.tensors.slots import SLOT_COUNT
 
 
 class Topology:
-    def __init__(self, config: JobConfig, layout: Layout, shard_servers: list[Peer]) -> None:
+    def __init__(self, config: JobConfig, layout: Layout, routing: Routing) -> None:
         self.layout = layout
         self._config = config
-        self._shard_sites = [server.site for server in shard_servers]
-        self.servers = list(dict.fromkeys(shard_servers))
+        self._routing, shard_servers = routing, routing.shard_servers
+        self.servers = routing.servers
+        self.owners = list(dict.fromkeys(shard_servers))
+        """The first of `servers`."""
         self.numbers = {server.peer_id: number for number, server in enumerate(self.servers)}
         self._shard_numbers = np.array([self.numbers[item.peer_id] for item in shard_servers])
         self.widths = np.array([segment.row_width for segment in layout.segments])
@@ -35,13 +36,19 @@ class Topology:
     def get_slot_map(self, site: str) -> Ids:
         """Return, by slot, the number of the aggregator that the workers of `site` use."""
         if site not in self._slot_maps:
-            shards = np.flatnonzero([other == site for other in self._shard_sites])
-            if len(shards) and self._config.sync.aggregation:
-                slot_shards = shards[np.arange(SLOT_COUNT) * len(shards) // SLOT_COUNT]
+            if ranges := self._routing.aggregators.get(site):
+                numbers = [self.numbers[item.server.peer_id] for item in ranges]
+                sizes = np.diff([item.stop for item in ranges], prepend=0)
+                self._slot_maps[site] = np.repeat(numbers, sizes)
             else:
-                slot_shards = self.layout.default_shards
-            self._slot_maps[site] = self._shard_numbers[slot_shards]
+                self._slot_maps[site] = self._shard_numbers[self.layout.default_shards]
         return self._slot_maps[site]
+
+    def get_log_shard(self, number: int) -> int:
+        """Return the server's lowest shard, or else a number that follows all shards."""
+        if number < len(self.owners):
+            return self._routing.shard_servers.index(self.owners[number])
+        return self.layout.shard_count + self.servers[number].index
 
     def locate_aggregators(self, site: str, segments: Ids | int, ids: Ids) -> Ids:
         return self.get_slot_map(site).take(self.layout.compute_slots(segments, ids))

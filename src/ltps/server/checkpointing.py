@@ -117,11 +117,8 @@ class PartCreator:
         self._parts: dict[tuple[CheckpointId, str], messages.PartCreated | None] = {}
         """A repeated announcement reuses these, so a part never changes under its checksum."""
         self._is_awaiting_states = False
-        self._awaited_shards: set[int] = set()
-
-    def is_awaiting_shard(self, shard: int) -> bool:
-        """Return whether the announced checkpoint still needs `shard` on this server."""
-        return shard in self._awaited_shards or (shard == 0 and self._is_awaiting_states)
+        self._captured_shards: set[int] | None = None
+        """None unless the announcement is still valid."""
 
     def handle_announcement(self, announcement: messages.CheckpointAnnounced) -> None:
         checkpoint_id, score = announcement.checkpoint_id, announcement.score
@@ -141,9 +138,9 @@ class PartCreator:
         }
 
         def create_shard_part(shard: int, state: ShardState) -> None:
-            if self._announcement is not announcement or shard not in self._awaited_shards:
+            if self._announcement is not announcement:
                 return
-            self._awaited_shards.remove(shard)
+            captured_shards.add(shard)
             snapshot = state.take_snapshot()
             part = get_shard_part_name(shard)
             lacks_batches = self._data_plane.lacks_batches(shard)
@@ -153,9 +150,9 @@ class PartCreator:
             if shard == 0:
                 self._is_awaiting_states = True
 
-        self._awaited_shards = set(self._data_plane.get_steps())
+        self._captured_shards = captured_shards = set[int]()
         if not self._data_plane.request_snapshot(checkpoint_id.step, create_shard_part):
-            self._awaited_shards.clear()
+            self._captured_shards = None
             self._report_miss(checkpoint_id)
         elif announcement.is_final:
             self._data_plane.advance_to(checkpoint_id.step)
@@ -164,9 +161,13 @@ class PartCreator:
             self._send_persistent(SnapshotAccepted(checkpoint_id.generation, score))
 
     def _abandon_announcement(self, next_id: CheckpointId) -> None:
-        is_incomplete = self._awaited_shards or self._is_awaiting_states
-        if is_incomplete and self._announcement and self._announcement.checkpoint_id != next_id:
-            self._report_miss(self._announcement.checkpoint_id)
+        if self._announcement is None or self._captured_shards is None:
+            return
+        checkpoint_id = self._announcement.checkpoint_id
+        shards = self._data_plane.list_shards(checkpoint_id.step)
+        is_incomplete = self._is_awaiting_states or not self._captured_shards.issuperset(shards)
+        if is_incomplete and checkpoint_id != next_id:
+            self._report_miss(checkpoint_id)
 
     def create_workers_part(self, workers: Iterable[Peer]) -> None:
         """Write the workers' part, if it is due and the states of `workers` have arrived."""
@@ -180,6 +181,10 @@ class PartCreator:
         if not all(
             table.has_reached(index, step, self._announcement.is_final) for index in indexes
         ):
+            # Workers now send their states elsewhere. Those of a score were sent before the move.
+            if 0 not in self._data_plane.states and not self._announcement.score:
+                self._is_awaiting_states = False
+                self._report_miss(checkpoint_id)
             return
         self._is_awaiting_states, states = False, table.select_states(step)
         is_exact = all(table.has_exact_state(index, step) for index in indexes)

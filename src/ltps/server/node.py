@@ -31,7 +31,9 @@ from ltps.link.interfaces import (
     Priority,
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
+from ltps.server.handover import HandoverService
 from ltps.server.restore import ShardRestore
+from ltps.server.shard_copy import ShardHost
 from ltps.server.store_service import StoreService
 from ltps.tensors.shard_state import ShardState
 
@@ -59,6 +61,7 @@ class ServerNode(SessionNode):
             context, [store, *extra_stores], self._send_to_leader, collected, has_witnesses
         )
         self._transfers = ProgressSampler(self._clock)
+        self._handovers: HandoverService | None = None
         self._exclusion: messages.Exclusion | None = None
         self._work_time = 0.0
         """When the data plane was last seen with work."""
@@ -97,6 +100,8 @@ class ServerNode(SessionNode):
         session_timer, data_timer = super().poll(now), math.inf
         if self.data_plane and self._part_creator:
             data_timer = self.data_plane.poll(now)
+            if self._handovers and self._handovers.advance_change():
+                data_timer = now
             self._report_deliveries(self.data_plane)
             self._part_creator.create_workers_part(self._assignments.workers.values())
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
@@ -126,7 +131,8 @@ class ServerNode(SessionNode):
 
     def _select_probed_servers(self) -> list[Peer]:
         if self.data_plane:
-            return self.data_plane.assignment.shard_servers
+            routings = self.data_plane.assignment.routings
+            return [peer for routing in routings for peer in routing.shard_servers]
         return super()._select_probed_servers()
 
     def _handle_tick(self) -> None:
@@ -145,7 +151,7 @@ class ServerNode(SessionNode):
         super()._set_outcome(outcome)
         if self.data_plane:
             self.data_plane.close("shutdown")
-        self.data_plane = self._part_creator = None
+        self.data_plane = self._part_creator = self._handovers = None
 
     def _begin_registration(self) -> None:
         session_number = self._session_number
@@ -157,7 +163,6 @@ class ServerNode(SessionNode):
                 workers=list(self._assignments.workers.values()),
                 initial_workers=self._assignments.initial_workers,
                 fenced=list(self._fenced),
-                handover_targets=[],
                 exclusion=self._exclusion,
             )
             if session_number == self._session_number and self._pending_registration:
@@ -184,6 +189,12 @@ class ServerNode(SessionNode):
                 self._send_persistent(message)
             case messages.CopyPart():
                 self._stores.copy_part(message)
+            case (
+                placement_messages.StartHandover()
+                | placement_messages.HoldSteps()
+                | placement_messages.CancelChange()
+            ) if self._handovers:
+                self._handovers.handle_leader_message(message, self._reply.term)
             case placement_messages.ExcludeServer():
                 self._exclusion = message.exclusion
             case messages.EndJob(may_exit=True):
@@ -193,7 +204,12 @@ class ServerNode(SessionNode):
                 self.data_plane.publish_final_values()
 
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
-        if isinstance(message, WorkerExited):
+        if isinstance(
+            message, placement_messages.HandoverData | placement_messages.HandoverDataAcknowledged
+        ):
+            if self._handovers:
+                self._handovers.handle_peer_message(message)
+        elif isinstance(message, WorkerExited):
             if self.data_plane and SequentialStepsRequired not in self._persistent_messages:
                 self.data_plane.record_worker_exit(message.peer_id)
         elif isinstance(message, FinalBuffersRequested):
@@ -242,7 +258,7 @@ class ServerNode(SessionNode):
             self._restore.cancel()
         if self.data_plane:
             self.data_plane.close("rollback")
-        self.data_plane = self._part_creator = self._restore = None
+        self.data_plane = self._part_creator = self._handovers = self._restore = None
         state_bytes, self._states = sum(state.get_size() for state in self._states.values()), {}
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
@@ -263,8 +279,8 @@ class ServerNode(SessionNode):
         if self._restore and self._restore.request.generation == assignment.generation:
             self._fence_peers(change.workers.removed)
             self._start_data_plane(assignment, self._restore)
-        elif self.data_plane and assignment.generation == self._generation:
-            self.data_plane.update_assignment(assignment)
+        elif self._handovers and assignment.generation == self._generation:
+            self._handovers.apply_assignment(assignment, self._reply.term)
             self._fenced.extend(
                 peer_id for peer_id in previous_workers if peer_id not in self._assignments.workers
             )
@@ -314,5 +330,16 @@ class ServerNode(SessionNode):
             self._stores,
             WorkerStateTable(worker_states or restore.worker_states),
             self._send_to_leader,
+            self._send_persistent,
+        )
+        self._handovers = HandoverService(
+            ShardHost(
+                self._context,
+                self._clock,
+                restore.layout,
+                self.data_plane,
+                self._part_creator.worker_states,
+                self._send_to_leader,
+            ),
             self._send_persistent,
         )

@@ -9,7 +9,6 @@ import numpy as np
 
 from ltps.config.schema import JobConfig
 from ltps.exchange.assignment import ExitCode, WorkerState
-from ltps.exchange.server import ServerExchange
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, ShardActivated
@@ -150,10 +149,7 @@ class Oracle:
             if shard in generation.moved_shards:
                 generation.moved_shards.remove(shard)
                 self.checkpoints.check_moved_state(number, version, plane.states[shard])
-            if isinstance(plane, ServerExchange):
-                tiles = plane.get_tile_versions()
-            else:
-                tiles = {ALL_ROWS: plane.get_dense_version(shard)}
+            tiles = plane.get_tile_versions(shard)
             if (previous_version := generation.versions.get(shard)) == version:
                 if plane.get_published_version(shard) > version:
                     newer_tiles = [rows for rows, item in tiles.items() if item > version]

@@ -320,9 +320,12 @@ class WorkerControl(ScriptSession):
     def _select_probed_servers(self) -> list[Peer]:
         if (placement := self._assignments.placement) is None:
             return super()._select_probed_servers()
-        local_servers = [peer for peer in placement.servers if peer.site == self._context.site]
-        is_direct = self._context.site not in placement.routes
-        return placement.shard_servers[: None if is_direct else 1] + local_servers
+        servers = [peer for peer in placement.servers if peer.site == self._context.site]
+        for routing in placement.routings:
+            servers += routing.shard_servers[
+                : 1 if self._context.site in routing.aggregators else None
+            ]
+        return servers
 
     def _handle_tick(self) -> None:
         if self.saved_step is not None:
@@ -414,7 +417,7 @@ class WorkerControl(ScriptSession):
             previous, self._next_assignment = self._next_assignment, assignment
             if previous is None or previous.generation != assignment.generation:
                 self._announced_step = previous = None
-            if previous is None or previous.epoch != assignment.epoch:
+            if previous is None or previous.shard_servers[0] != assignment.shard_servers[0]:
                 server = assignment.shard_servers[0]
                 request = messages.WorkerStatesRequest(
                     assignment.generation,

@@ -1,4 +1,4 @@
-"""The connections of a worker, relay or aggregator to its next hops."""
+"""The connections of a worker, relay or aggregator to its next hops in one routing."""
 
 import functools
 from collections.abc import Callable
@@ -48,8 +48,15 @@ class _Connection:
 
 
 class Upstream:
-    def __init__(self, context: Context, plans: StepPlans, tile_plans: dict[int, Plan]) -> None:
-        self._context = context
+    def __init__(
+        self,
+        context: Context,
+        plans: StepPlans,
+        tile_plans: dict[int, Plan],
+        account: Account,
+        rounder: GradientRounder | None,
+    ) -> None:
+        self.context = context
         self._plans = plans
         topology, identity = context.topology, context.identity
         self._level = Level.OWNER if identity.role == "server" else Level.FORWARDER
@@ -72,25 +79,22 @@ class Upstream:
             )
         self._connections = {item.peer_id: _Connection(item, key) for key, item in peers.items()}
         self.tiles = {bucket: self._create_tile(plan) for bucket, plan in tile_plans.items()}
-        self._rounder = (
-            GradientRounder(context) if context.is_compact and not context.relay else None
-        )
+        self._rounder = rounder
         for peer in peers.values():
             context.add_peer(peer)
         self.dense_version = -1
         """Of the oldest tile."""
         self._newer_tile_count = 0
-        self.averaged_norm: tuple[int, float] | None = None
-        self.last_source: Peer | None = None
-        """The next hop whose values completed `dense_version`."""
+        self.last_shard: int | None = None
+        """As in the logs: the server whose values completed `dense_version`."""
         self.redirected_steps: set[int] = set()
         """Those with rows to request again, until the caller takes them."""
-        self.account = Account(context)
+        self._account = account
         self._sent_state: ClientState | None = None
 
     def _create_tile(self, plan: Plan) -> Tile:
         parts, connections = (
-            self._split_rows(plan, np.arange(plan.count), self._context.first_step),
+            self._split_rows(plan, np.arange(plan.count), self.context.first_step),
             self._connections.items(),
         )
         return Tile(plan, {key: parts.get(item.number, NO_POSITIONS) for key, item in connections})
@@ -104,10 +108,8 @@ class Upstream:
         return [connection.peer for connection in self._connections.values()]
 
     def announce_members(self, members: list[Member], empty_stop_step: int) -> None:
-        context = self._context
-        state = ClientState(
-            context.generation, self._level, context.identity, members, empty_stop_step
-        )
+        context = self.context
+        state = ClientState(*context.scope, self._level, context.identity, members, empty_stop_step)
         if state != self._sent_state:
             self._sent_state = state
             for peer_id in self._connections:
@@ -118,7 +120,7 @@ class Upstream:
             connection.state, backlog, connection.backlog = state, connection.backlog, []
             connection.settled_step = max(connection.settled_step, state.settled_step)
             for header, payload, priority in backlog:
-                self._context.send_payload(source, self._level, header, payload, priority)
+                self.context.send_payload(source, self._level, header, payload, priority)
 
     def get_offer(self, worker_id: PeerId) -> JoinOffer | None:
         """Return the offer of all next hops together, once each has made one."""
@@ -142,9 +144,9 @@ class Upstream:
         content: Content = None,
     ) -> Payload:
         peer_id = connection.peer.peer_id
-        payload = self._context.build_payload(peer_id, header, content)
+        payload = self.context.build_payload(peer_id, header, content)
         if connection.state:
-            self._context.send_payload(peer_id, self._level, header, payload, priority)
+            self.context.send_payload(peer_id, self._level, header, payload, priority)
         else:
             connection.backlog.append((header, payload, priority))
         return payload
@@ -167,7 +169,8 @@ class Upstream:
         """Return the plan if all requests that left with this one have reached a further stage."""
         if (plan := self._plans.get(reply.step)) is None:
             return None
-        fetch = plan.fetches[source][reply.number]
+        if (fetch := plan.fetches[source][reply.number]).is_cancelled:
+            return None
         fetch.held_replies[reply.index], stage = (reply, values), fetch.stage
         while item := fetch.held_replies.pop(fetch.reply_count, None):
             reply, values = item
@@ -196,19 +199,24 @@ class Upstream:
         connection, tile = self._connections[source], self.tiles[header.bucket]
         previous = tile.version
         connection.settled_step = max(connection.settled_step, header.settled_step)
-        if header.averaged_norm and header.averaged_norm > (self.averaged_norm or (-1, 0.0)):
-            self.averaged_norm = header.averaged_norm
         if not tile.add_values(source, header, values):
             return False
         self._newer_tile_count += previous == self.dense_version
         if self._newer_tile_count == len(self.tiles):
             versions = [item.version for item in self.tiles.values()]
-            self.dense_version, self.last_source = min(versions), connection.peer
+            self.dense_version = min(versions)
+            if not self.context.relay:
+                self.last_shard = self.context.topology.get_log_shard(connection.number)
             self._newer_tile_count = len(versions) - versions.count(self.dense_version)
         return True
 
     def send_gradient(
-        self, step: int, bucket: int, rows: Rows, description: Description, provenance: Provenance
+        self,
+        step: int,
+        bucket: int,
+        rows: Rows,
+        description: Description,
+        provenance: Provenance,
     ) -> None:
         """Send the rows that are set, and unset them."""
         rows.reserve_rows()
@@ -218,10 +226,7 @@ class Upstream:
         ]
         unplanned = self._split_rows(plan, rest, step) if len(rest := rows.list_positions()) else {}
         priority = get_gradient_priority(bucket, description.is_urgent)
-        if rounder := self._rounder:
-            rounder.begin_bucket(
-                step, bucket, plan, description, self.averaged_norm, provenance.number > 0
-            )
+        rounder = self._rounder
         for connection, item in zip(self._connections.values(), planned, strict=True):
             (numbers, selection, positions), keys = item, None
             if (part := unplanned.get(connection.number)) is not None:
@@ -229,12 +234,12 @@ class Upstream:
                 positions = np.concatenate([positions, part])
             header = GradientHeader(step, bucket, description, provenance, numbers, selection, keys)
             content: Content = rows, positions
-            if rounder and connection.peer != self._context.identity:
+            if rounder and connection.peer != self.context.identity:
                 content = rounder.encode_rows(rows, positions)
             payload = self._send_payload(connection, header, priority, content)
-            self.account.record_message(step, len(positions), self._context.count_chunks(payload))
+            self._account.record_message(step, len(positions), self.context.count_chunks(payload))
             if bucket not in self.tiles:
-                self.account.record_table_rows(connection.peer.site, len(positions))
+                self._account.record_table_rows(connection.peer.site, len(positions))
 
     def _take_planned_rows(
         self, connection: _Connection, bucket: int, rows: Rows

@@ -1,10 +1,10 @@
 """The ordered messages between servers that move rows. The rows travel as `RowsSent` payloads."""
 
+from ltps.exchange.wire.messages import RoutingMessage
 from ltps.exchange.wire.payloads import Keys, Struct
-from ltps.link.interfaces import DataPlaneMessage
 
 
-class MovesAnnounced(DataPlaneMessage, frozen=True):
+class MovesAnnounced(RoutingMessage, frozen=True):
     """An owner sends one for each version, with the rows in the receiver's slots."""
 
     step: int
@@ -23,7 +23,7 @@ class LateRows(Struct, frozen=True):
     values: bytes
 
 
-class LateRowsForwarded(DataPlaneMessage, frozen=True):
+class LateRowsForwarded(RoutingMessage, frozen=True):
     """Gradients that reached the previous owner of rows after they had left."""
 
     move_step: int
@@ -32,7 +32,7 @@ class LateRowsForwarded(DataPlaneMessage, frozen=True):
     """No gradient of an earlier step follows."""
 
 
-class StepRequested(DataPlaneMessage, frozen=True):
+class StepRequested(RoutingMessage, frozen=True):
     """The sender closes `step` without a due worker, and may need rows to complete it."""
 
     step: int

@@ -48,8 +48,6 @@ class RowMover:
         self._arrivals: dict[tuple[int, PeerId], Arrival] = defaultdict(Arrival)
         """By step and source, likewise."""
         self._late_parts: list[LatePart] = []
-        if context.layout.movable_segments:
-            self.planner.announce_homes(updater.home_step)
 
     # Reads
 
@@ -212,7 +210,9 @@ class RowMover:
             row_moves.insert_rows(state, segment, own_stores)
 
     def has_all_rows(self, version: int) -> bool:
-        return version not in self._context.directory.arrivals
+        directory = self._context.directory
+        is_known = directory.known_step >= version or version < self._context.stop_step
+        return is_known and version not in directory.arrivals
 
     # Late gradients
 
@@ -286,5 +286,5 @@ class RowMover:
         step, context = self._get_received_step(departure.step), self._context
         if parts or step > departure.forwarded_step:
             departure.forwarded_step = step
-            message = LateRowsForwarded(context.generation, departure.step, parts, step)
+            message = LateRowsForwarded(*context.scope, departure.step, parts, step)
             context.send_message(departure.target, message)

@@ -134,7 +134,7 @@ class MovePlanner:
             count = len(indices) // _MAX_ANNOUNCED_ROW_COUNT + 1 if known_step > step else 1
             for index, part in enumerate(np.array_split(indices, count), 1):
                 message = MovesAnnounced(
-                    context.generation,
+                    *context.scope,
                     step,
                     known_step if index == count else step - 1,
                     Keys.from_arrays(segments[part], ids[part]),

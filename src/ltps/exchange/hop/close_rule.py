@@ -39,6 +39,10 @@ class CloseRule:
         self._progress: dict[Gathering, tuple[int, float]] = {}
         """The chunks that its partial messages had, and when to count them again."""
 
+    def continue_rule(self, previous: "CloseRule") -> None:
+        """Both can share this state, since all steps of `previous` close before this one's."""
+        self.timer, self._budgets = previous.timer, previous._budgets
+
     def _get_expiry_time(self, gathering: Gathering) -> float:
         step, private_time = self._private_expiry
         if gathering.step < step:
@@ -51,6 +55,7 @@ class CloseRule:
         """Close `gathering` and return None, or else return when to try again without input."""
         if gathering.step >= self._roster.hold_step:
             return math.inf
+        gathering.inbox.is_flush |= gathering.step + 1 == self._context.stop_step
         statuses, expiry_time = list[SiteStatus](), self._get_expiry_time(gathering)
         if self._awaits_earlier_steps(gathering, now >= expiry_time):
             self._inbox.blocked[gathering] = None

@@ -6,13 +6,15 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.assignment import Delivery
-from ltps.exchange.client.upstream import Upstream, create_tile_plan
+from ltps.exchange.client.upstream import create_tile_plan
+from ltps.exchange.client.upstreams import Upstreams
 from ltps.exchange.context import Context
 from ltps.exchange.hop.hop import Hop
 from ltps.exchange.hop.inbox import Gathering
 from ltps.exchange.hop.roster import Client
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan
+from ltps.exchange.routing import Routing
 from ltps.exchange.wire.messages import ClientState, HopState, JoinOffer, Member
 from ltps.exchange.wire.payloads import (
     FIRST_TILE,
@@ -53,11 +55,11 @@ class Forwarder(Hop):
             }
         tile_plans = {key: create_tile_plan(topology.widths, ids) for key, ids in tile_ids.items()}
         super().__init__(context, "relay" if self._is_relay else "aggregator", [shard], tile_plans)
-        self.upstream = Upstream(context, self._plans, tile_plans)
+        self.upstream = Upstreams(context, self._plans, tile_plans)
         if not self._is_relay:
             owners = self.upstream.list_peers()
             self._log.served_shard_count = sum(
-                map(owners.__contains__, context.assignment.shard_servers)
+                map(owners.__contains__, context.routing.shard_servers)
             )
         self.deliveries: dict[PeerId, Delivery] = {}
         """Of evicted workers, until the caller takes them."""
@@ -194,6 +196,7 @@ class Forwarder(Hop):
     ) -> Member:
         context, offer = self._context, self.roster.offers.get(member.peer_id)
         due_stop_step = math.inf if member.stop_step is None else member.stop_step
+        due_stop_step = min(due_stop_step, context.stop_step)
         first_step = member.first_step
         if first_step is None:  # Another first hop may already have its first step.
             first_step = offer.first_step if offer else None
@@ -217,10 +220,16 @@ class Forwarder(Hop):
         if (
             stop_step <= first_step
         ):  # It has contributed nothing, so its successor's gap includes it.
-            first_step = stop_step = context.first_step
+            first_step = stop_step = context.assignment.first_step
         return msgspec.structs.replace(
             member, first_step=first_step, stop_step=stop_step, delivery=delivery
         )
+
+    def follow_routings(self, routings: list[Routing]) -> None:
+        """Only a relay spans several."""
+        self.upstream.follow_routings(routings)
+        self._inbox.mark_all_changed()
+        self._has_state_changed = True
 
     def handle_hop_state(self, source: PeerId, state: HopState) -> None:
         self.upstream.handle_state(source, state)
@@ -229,6 +238,7 @@ class Forwarder(Hop):
     def handle_payload(
         self,
         source: PeerId,
+        tag: int,
         header: Header,
         values: Values,
         payload: Payload,
@@ -240,12 +250,12 @@ class Forwarder(Hop):
                 self._serve_reads(plan)
         elif isinstance(header, TileValues):
             version = self.upstream.dense_version
-            if self.upstream.handle_tile(source, header, values):
+            if self.upstream.handle_tile(source, tag, header, values):
                 self._publish_tile(header.bucket, self.upstream.tiles[header.bucket].has_whole_part)
             if self.upstream.dense_version > version:
                 self._begin_version(self.upstream.dense_version)
         else:
-            super().handle_payload(source, header, values, payload, counts, now)
+            super().handle_payload(source, tag, header, values, payload, counts, now)
 
     def _begin_version(self, version: int) -> None:
         self._follow_roster()
@@ -296,15 +306,14 @@ class Forwarder(Hop):
                 plan.stages[:] = Stage.UNREQUESTED
 
     def poll(self, now: float) -> float:
-        while self.upstream.redirected_steps:
-            self._merge_times[self.upstream.redirected_steps.pop()] = now
+        self._merge_times |= dict.fromkeys(self.upstream.take_redirected_steps(), now)
         for step in [key for key, time in self._list_merge_times() if time <= now]:
             del self._merge_times[step]
             self._request_rows(self._plans[step])
         while gatherings := self._take_changed_gatherings(now):
             for gathering in gatherings:
                 self._advance_gathering(gathering, now)
-        self._log_closed_steps(now)
+        self._log_closed_steps(now, self.upstream.dense_version)
         if self._has_state_changed:
             offers = self.roster.offers
             members = self.roster.iterate_members()
@@ -342,7 +351,7 @@ class Forwarder(Hop):
         """Until the next version has arrived, they would compete with the critical traffic."""
         if not self._is_relay or gathering.bucket != PRIVATE or not gathering.inflows:
             return False
-        if gathering.inbox.is_urgent or self.upstream.dense_version > gathering.step:
+        if gathering.inbox.is_urgent or not self.upstream.may_delay_private_rows(gathering.step):
             return False
         release_time = self._private_times.setdefault(gathering.step, now + MAX_PRIVATE_DELAY_S)
         if now < release_time:
@@ -369,7 +378,8 @@ class Forwarder(Hop):
         provenance = Provenance(number, gathering.is_finished, contributors, lost_fraction)
         self.upstream.send_gradient(step, bucket, rows, description, provenance)
 
-    def _log_closed_steps(self, now: float) -> None:
+    def _log_closed_steps(self, now: float, version: int) -> None:
+        """The owners have closed the steps below `version`."""
         steps, shard = self._inbox.steps, self._log.shards[0]
         while True:
             inbox = steps.get(step := self._unlogged_step)
@@ -377,7 +387,7 @@ class Forwarder(Hop):
                 self._log_step(inbox, now)
                 self.upstream.account.log_forwarded_step(shard, step, self._get_settled_step())
             elif (
-                step >= self.upstream.dense_version
+                step >= version
                 or self.roster.get_due_clients(step)
                 or (inbox and any(item.inflows for item in inbox.gatherings.values()))
             ):
@@ -390,6 +400,13 @@ class Forwarder(Hop):
             self._unlogged_step += 1
         for key in [key for key in steps if key < step and not steps[key].unfinished_count]:
             del steps[key]
+
+    def end_routing(self, now: float) -> None:
+        """Call this on an aggregator once the owners have applied all steps of its routing."""
+        stop_step = int(self._context.stop_step)
+        self._log_closed_steps(now, stop_step)
+        self._log.close("shutdown")
+        self.upstream.account.close(self._log.shards[0], stop_step, "shutdown")
 
     def close_account(self, reason: DiscardReason) -> None:
         self._log.close(reason)

@@ -47,7 +47,7 @@ class Hop(abc.ABC):
         self._level = Level.OWNER if name == "shard" else Level.FORWARDER
         self._tile_plans = tile_plans
         self._plans = StepPlans(context.topology.widths)
-        self.roster = Roster(context.first_step)
+        self.roster = Roster(context.assignment.first_step)
         self._inbox = Inbox(context, self.roster, self._plans, tile_plans)
         self._log = StepLog(context, name, shards)
         self._rule = CloseRule(context, name, self.roster, self._inbox, self._log)
@@ -78,6 +78,12 @@ class Hop(abc.ABC):
     def _handle_request(self, plan: StepPlan, client: Client, request: Request, now: float) -> None:
         """Follow the arrival of a request, which `plan.reads` has unless it is empty."""
 
+    def continue_hop(self, previous: "Hop | None") -> None:
+        """Keep the timer and the budgets of this server's hop in the previous routing."""
+        if previous:
+            self._rule.continue_rule(previous._rule)
+            self._context.step_s = previous._context.step_s
+
     def _list_evicted_members(self, client: Client) -> list[PeerId]:
         return []
 
@@ -97,6 +103,7 @@ class Hop(abc.ABC):
     def handle_payload(
         self,
         source: PeerId,
+        tag: int,
         header: Header,
         values: Values,
         payload: Payload,
@@ -181,9 +188,7 @@ class Hop(abc.ABC):
                 elif member.stop_step is not None and member.stop_step <= settled_step:
                     settled_stop = max(settled_stop, member.stop_step)
             evicted_ids = self._list_evicted_members(client)
-            state = HopState(
-                self._context.generation, self._level, offers, settled_stop, evicted_ids
-            )
+            state = HopState(*self._context.scope, self._level, offers, settled_stop, evicted_ids)
             if state != client.sent_state:
                 client.sent_state = state
                 self._context.send_message(client.peer.peer_id, state)

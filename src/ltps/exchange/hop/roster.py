@@ -41,6 +41,8 @@ class Roster:
         """No step from this one on closes, since a joining worker may be due in it."""
         self.removed_members: list[Member] = []
         """Those whose first hop has ended their membership, after an exit or an eviction."""
+        self.absent_steps: dict[int, int] = {}
+        """Of the earlier routings; see `OwnerHistory`."""
         self._first_step = first_step
         self._due_clients: dict[int, dict[Client, int]] = {}
 
@@ -60,13 +62,22 @@ class Roster:
 
     def _create_offer(self, member: Member, open_step: int) -> JoinOffer | None:
         """Return None while an earlier process of the worker may still deliver a further step."""
-        absent_step = self._first_step
+        absent_step = self.absent_steps.get(member.index, self._first_step)
         for other in self.iterate_members():
             if other.index == member.index and other.first_step is not None:
                 if other.stop_step is None:
                     return None
                 absent_step = max(absent_step, other.stop_step)
         return JoinOffer(max(open_step, absent_step), absent_step)
+
+    def compute_absent_steps(self, stop_step: int) -> dict[int, int]:
+        """Return `absent_steps` for the routing that starts at `stop_step`."""
+        steps = dict(self.absent_steps)
+        for member in self.iterate_members():
+            if member.first_step is not None and member.first_step < stop_step:
+                step = stop_step if member.stop_step is None else min(member.stop_step, stop_step)
+                steps[member.index] = max(steps.get(member.index, 0), step)
+        return steps
 
     def get_due_clients(self, step: int) -> dict[Client, int]:
         """Return the clients that must send `step`, each with its workers that are due."""

@@ -99,14 +99,14 @@ class PartialNorms:
         context = self._context
         report = PartialNorm(step, total.to_bytes(-(-total.bit_length() // 8), "little"))
         self.add_report(context.identity.peer_id, report)
-        for server in context.topology.servers:
+        for server in context.topology.owners:
             if server != context.identity:
                 payload = context.build_payload(server.peer_id, report)
                 context.send_payload(server.peer_id, Level.OWNER, report, payload, URGENT_PRIORITY)
 
     def report_unclipped_steps(self, version: int) -> None:
         """Release the owners that wait for this one, which had no worker's gradient to clip."""
-        own_id, owner_count = self._context.identity.peer_id, len(self._context.topology.servers)
+        own_id, owner_count = self._context.identity.peer_id, len(self._context.topology.owners)
         for step in [key for key in self._totals if key < version]:
             if own_id not in self._totals[step]:
                 self.report_total(step, 0)
@@ -115,7 +115,7 @@ class PartialNorms:
 
     def take_norm(self, step: int, norm_type: float) -> float | None:
         """Return the norm, or None while an owner has not reported."""
-        if len(self._totals[step]) < len(self._context.topology.servers):
+        if len(self._totals[step]) < len(self._context.topology.owners):
             return None
         self._combined_step = step
         return compute_norm(list(self._totals.pop(step).values()), norm_type)

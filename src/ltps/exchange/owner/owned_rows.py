@@ -42,6 +42,8 @@ class OwnedRows:
         """Of all rows."""
         self.shared_version = version
         """Of all rows but the private ones."""
+        self.stop_step: float = 0
+        """Reads of this and later steps wait: for the routing's start, or for their repetition."""
         self.is_exact = True
         """Whether "compact" may not round the rows, since their step may be the last."""
         self.unmarked_step = version
@@ -63,7 +65,7 @@ class OwnedRows:
 
     def send_final_replies(self) -> None:
         for plan in self._plans.values():
-            if plan.reads and plan.step <= self.shared_version:
+            if plan.reads and plan.step <= self.shared_version and plan.step < self.stop_step:
                 for read in list(plan.reads):
                     self._send_final_reply(plan, read)
                 if not plan.reads:
@@ -98,7 +100,7 @@ class OwnedRows:
         plan = self._plans.get(self.shared_version + 1)
         stage = Stage.SETTLED if self.version == self.shared_version else Stage.EARLY
         reads = (read for read in plan.reads if read.stage < stage) if plan else iter(())
-        if plan is None or (read := next(reads, None)) is None:
+        if plan is None or plan.step >= self.stop_step or (read := next(reads, None)) is None:
             return False
         positions = read.positions[plan.revisions[read.positions] == 0]
         positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]

@@ -25,6 +25,7 @@ from ltps.exchange.owner.clipping import (
     ClippingHistory,
     compute_clipping_scale,
 )
+from ltps.exchange.owner.history import OwnerHistory
 from ltps.exchange.owner.owned_rows import OwnedRows
 from ltps.exchange.owner.updater import Update, Updater
 from ltps.exchange.plans.plan import Rows
@@ -52,6 +53,8 @@ SnapshotCallback = Callable[[int, ShardState], None]
 
 MAX_ESTIMATED_FRACTION = 0.125
 """Of the workers. Each estimate includes the previous one's error, times its ratio."""
+MIN_LEAD_STEP_COUNT = 2
+"""Clients request rows this far ahead, and should know the next routing by then."""
 
 
 @dataclass(slots=True)
@@ -74,7 +77,7 @@ class Owner(Hop):
     def __init__(
         self, context: Context, states: dict[int, ShardState], workers: list[Peer]
     ) -> None:
-        """`workers` are due from the generation's first step."""
+        """`workers` are due from the routing's first step. No state is read before `start`."""
         topology = context.topology
         number = topology.numbers[context.identity.peer_id]
 
@@ -102,6 +105,10 @@ class Owner(Hop):
         for server in topology.servers:
             context.add_peer(server)
         self._states = states
+        self.shards = list(states)
+        self.is_started = False
+        self._hold_step = math.inf
+        """It may become the routing's last step, so it does not close yet."""
         self._updater = Updater(context, states)
         self.version = context.first_step
         self.mover = RowMover(context, states, self._updater, self._plans, self._inbox)
@@ -129,6 +136,51 @@ class Owner(Hop):
         self._settled_step = self.version
         self._open = self._create_open_step()
 
+    def start(self, histories: list[OwnerHistory]) -> None:
+        """Publish the first version. `histories` are of owners in the previous routing."""
+        for history in histories:
+            if history.hyperparameters:
+                self._set_hyperparameters(history.hyperparameters)
+            self._clipping, self._averaged_norm = history.clipping, history.averaged_norm
+            for index, step in history.absent_steps.items():
+                self.roster.absent_steps[index] = max(self.roster.absent_steps.get(index, 0), step)
+        self.roster.offers.clear()
+        self.is_started = self._has_roster_changed = self._has_reads = True
+        self.release_steps()
+        if self._context.layout.movable_segments:
+            self.mover.planner.announce_homes(self.version)
+        for bucket in self._tile_plans:
+            self._publish_tile(bucket, is_exact=True)
+        self._serve_snapshot_request()
+
+    def hold_steps(self, lead_s: float) -> int:
+        """Return the earliest possible `stop_step`, and keep it possible until `release_steps`."""
+        lead_step_count = MIN_LEAD_STEP_COUNT + math.ceil(lead_s / max(self._context.step_s, 1e-3))
+        self._hold_step = hold_step = self.published_version + lead_step_count
+        return hold_step + 1
+
+    def release_steps(self) -> None:
+        """Also call this after a change of the context's `stop_step`."""
+        self._hold_step = math.inf
+        if self.is_started and not self.has_ended:
+            self._rows.stop_step = self._context.stop_step
+        self._inbox.mark_all_changed()
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether it has applied its routing's last step, and so given up its states."""
+        return self.version >= self._context.stop_step
+
+    def get_history(self) -> OwnerHistory:
+        absent_steps = self.roster.compute_absent_steps(self.version)
+        return OwnerHistory(
+            self._hyperparameters, self._clipping, self._averaged_norm, absent_steps
+        )
+
+    def _set_hyperparameters(self, data: bytes) -> None:
+        self._hyperparameters = data
+        self._updater.set_hyperparameters(msgspec.msgpack.decode(data))
+
     def _create_open_step(self) -> _OpenStep:
         return _OpenStep(self._inbox.open_step(self.version), Rows(self._plans[self.version]))
 
@@ -155,12 +207,16 @@ class Owner(Hop):
 
     def _get_settled_step(self) -> int:
         unfinished = (step for step, inbox in self._inbox.steps.items() if inbox.unfinished_count)
-        return min([self.version, self.mover.get_settled_step(self.version), *unfinished])
+        steps = self.version, self.mover.get_settled_step(self.version), *unfinished
+        return min(steps) if self.is_started else -1
 
     def _get_offer(self, worker_id: PeerId) -> JoinOffer | None:
-        return self.roster.offers.get(worker_id)
+        offer = self.roster.offers.get(worker_id)
+        return offer and msgspec.structs.replace(offer, is_provisional=not self.is_started)
 
-    def _read_tile(self, bucket: int) -> tuple[TileValues, Rows]:
+    def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None:
+        if self._tile_versions[bucket] >= self._rows.stop_step:
+            return None
         rows = Rows(plan := self._tile_plans[bucket])
         for positions, values in self._updater.read_rows(plan, np.arange(plan.count)):
             rows.store_rows(positions, values.reshape(-1))
@@ -177,6 +233,7 @@ class Owner(Hop):
     def handle_payload(
         self,
         source: PeerId,
+        tag: int,
         header: Header,
         values: Values,
         payload: Payload,
@@ -189,7 +246,7 @@ class Owner(Hop):
             self.mover.add_copy(source, header)
             self._has_reads |= self.mover.insert_arrived_rows()
         else:
-            super().handle_payload(source, header, values, payload, counts, now)
+            super().handle_payload(source, tag, header, values, payload, counts, now)
 
     def handle_late_rows(self, source: PeerId, message: LateRowsForwarded) -> None:
         self.mover.add_late_rows(source, message)
@@ -212,7 +269,8 @@ class Owner(Hop):
         self._serve_snapshot_request()
 
     def _serve_snapshot_request(self) -> None:
-        if self._snapshot_request and self._snapshot_request[0] == self.version:
+        is_running = self.is_started and not self.has_ended
+        if is_running and self._snapshot_request and self._snapshot_request[0] == self.version:
             on_reached, self._snapshot_request = self._snapshot_request[1], None
             for shard, state in self._states.items():
                 versions = self.version, self.published_version
@@ -227,16 +285,16 @@ class Owner(Hop):
     def publish_final_values(self) -> None:
         """Repeat a finished job's last version exactly, as the next one: scripts keep it."""
         self._rows.version = self._rows.shared_version = self.version + 1
-        self._rows.is_exact = True
+        self._rows.is_exact, self._rows.stop_step = True, math.inf
         for bucket in self._tile_plans:
             self._tile_versions[bucket] = self.version + 1
             self._publish_tile(bucket, is_exact=True)
 
-    def poll(self, now: float, received_version: int) -> float:
+    def poll(self, now: float, received_version: int | None) -> float:
         """Complete at most one step, or send one early reply, so that input does not wait long.
 
-        `received_version` is the aggregator's. Until that is current, early replies would compete
-        with the critical traffic of other servers on the site links.
+        `received_version` is the aggregator's, if any. Until that is current, early replies would
+        compete with the critical traffic of other servers on the site links.
         """
         current, gatherings = self._open, self._take_changed_gatherings(now)
         if gatherings or self._has_late_rows:
@@ -264,7 +322,7 @@ class Owner(Hop):
             self._has_reads = False
             self._rows.send_final_replies()
             return now
-        is_idle = received_version >= self.published_version
+        is_idle = received_version is None or received_version >= self.published_version
         if is_idle and known_step > self._rows.shared_version and self._rows.send_early_reply():
             return now
         return now if self._inbox.changed else self._scan_time
@@ -277,6 +335,8 @@ class Owner(Hop):
 
     def _is_step_due(self) -> bool:
         roster, step = self.roster, self.version
+        if not self.is_started or self.has_ended or step >= self._hold_step:
+            return False
         if roster.get_due_clients(step) or self._open.inbox.has_closed_bucket:
             return True
         if step < max(self._requested_stop_step, roster.get_empty_stop_step()):
@@ -288,7 +348,7 @@ class Owner(Hop):
         if not self._open.is_requested:
             self._open.is_requested, context = True, self._context
             for peer_id in set(context.directory.announcers) - {context.identity.peer_id}:
-                context.send_message(peer_id, StepRequested(context.generation, step))
+                context.send_message(peer_id, StepRequested(*context.scope, step))
         return True
 
     def _sum_bucket(self, gathering: Gathering) -> None:
@@ -298,8 +358,7 @@ class Owner(Hop):
             gathering.combine_descriptions(),
         )
         if description.hyperparameters not in (b"", self._hyperparameters):
-            self._hyperparameters = description.hyperparameters
-            self._updater.set_hyperparameters(msgspec.msgpack.decode(self._hyperparameters))
+            self._set_hyperparameters(description.hyperparameters)
         current.norm_limit = current.norm_limit or description.norm_limit
         current.segments.update(description.segments)
         is_tile = bucket in self._tile_plans
@@ -435,6 +494,8 @@ class Owner(Hop):
         self._updater.end_step()
         self.mover.end_step(self.version)
         self._rows.version = self._rows.shared_version = self.version
+        if self.has_ended:
+            self._rows.stop_step = 0
         self._open = self._create_open_step()
         self._remove_settled_steps()
         self._prune_plans(self.version)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
-from ltps.exchange.plans.plan import Mask, Plan, Rows, extend_zeros
+from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows, extend_zeros
 from ltps.exchange.wire.payloads import Reply, Stage
 from ltps.link.interfaces import PeerId
 from ltps.tensors.layout import Ids, Values
@@ -37,6 +37,7 @@ class Fetch:
     reply_count: int = 0
     held_replies: dict[int, tuple[Reply, Values]] = field(default_factory=dict)
     """By index: those that have overtaken an earlier one."""
+    is_cancelled: bool = False
 
 
 class StepPlan(Plan):
@@ -66,6 +67,8 @@ class StepPlan(Plan):
         self.reads: list[Read] = []
         self.fetches: dict[PeerId, list[Fetch]] = {}
         """By next hop and number."""
+        self.routing_number = 0
+        """Of the fetches that lack their final reply."""
 
     def insert_rows(self, segments: Ids | int, ids: Ids) -> Ids:
         positions = super().insert_rows(segments, ids)
@@ -81,6 +84,15 @@ class StepPlan(Plan):
         self.revision += 1
         self.revisions[positions] = self.revision
         self.stored_value_count += len(packed)
+
+    def cancel_fetches(self) -> Ids:
+        """Return the positions that awaited a final reply. The fetches keep their numbers."""
+        parts = [NO_POSITIONS]
+        for fetch in (item for fetches in self.fetches.values() for item in fetches):
+            if fetch.stage != Stage.FINAL:
+                parts.append(fetch.positions)
+                fetch.positions, fetch.is_cancelled = NO_POSITIONS, True
+        return np.concatenate(parts)
 
     def discard_values(self) -> None:
         """Free the values. A later read requests its rows again."""

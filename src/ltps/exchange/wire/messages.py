@@ -24,7 +24,11 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
         return has_begun and (self.stop_step is None or step < self.stop_step)
 
 
-class ClientState(DataPlaneMessage, frozen=True):
+class RoutingMessage(DataPlaneMessage, frozen=True):
+    routing_number: int
+
+
+class ClientState(RoutingMessage, frozen=True):
     """Opens a connection. The client sends no payload before it has a `HopState`."""
 
     level: Level
@@ -39,15 +43,18 @@ class JoinOffer(msgspec.Struct, frozen=True, array_like=True):
     """No hop closes this step until it knows the worker's first step, which is not earlier."""
     first_absent_step: int
     """No earlier process of the worker contributed this or a later step of the generation."""
+    is_provisional: bool = False
+    """An owner has not started its routing, so the worker may still join the previous one."""
 
     def merge_hops(self, other: "JoinOffer") -> "JoinOffer":
         return JoinOffer(
             max(self.first_step, other.first_step),
             max(self.first_absent_step, other.first_absent_step),
+            self.is_provisional or other.is_provisional,
         )
 
 
-class HopState(DataPlaneMessage, frozen=True):
+class HopState(RoutingMessage, frozen=True):
     level: Level
     offers: dict[PeerId, JoinOffer]
     """For the joining members, of this hop and of all above it."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.exchange.client.upstream import Upstream
+from ltps.exchange.client.upstreams import Upstreams
 from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan, StepPlans
@@ -37,7 +37,7 @@ class RowLookup:
 
 
 class TableReads:
-    def __init__(self, context: Context, plans: StepPlans, upstream: Upstream) -> None:
+    def __init__(self, context: Context, plans: StepPlans, upstream: Upstreams) -> None:
         self._layout = context.layout
         self._plans = plans
         self._upstream = upstream
@@ -95,7 +95,7 @@ class TableReads:
 class DenseReads:
     """Writes the tiles of a step to the script's array, each once it has arrived."""
 
-    def __init__(self, context: Context, upstream: Upstream) -> None:
+    def __init__(self, context: Context, upstream: Upstreams) -> None:
         self._tiles = context.topology.tiles
         self._upstream = upstream
         self.pending: dict[int, range] = {}

@@ -10,7 +10,8 @@ import msgspec
 import numpy as np
 
 from ltps.exchange.assignment import Assignment
-from ltps.exchange.client.upstream import Upstream, create_tile_plan
+from ltps.exchange.client.upstream import create_tile_plan
+from ltps.exchange.client.upstreams import Upstreams
 from ltps.exchange.context import Context
 from ltps.exchange.hop.forwarder import MAX_PRIVATE_DELAY_S
 from ltps.exchange.hop.lateness import can_omit_workers
@@ -47,14 +48,14 @@ class WorkerExchange:
     def __init__(self, context: Context, is_initial: bool) -> None:
         self.context = context
         context.events.emit(WorkerConnected(context.identity.peer_id.hex()))
-        self.update_assignment(context.assignment)
         topology = context.topology
         tile_plans = {
             bucket: create_tile_plan(topology.widths, np.arange(rows.start, rows.stop))
             for bucket, rows in topology.tiles.items()
         }
         self._plans = StepPlans(topology.widths)
-        self._upstream = Upstream(context, self._plans, tile_plans)
+        self._upstream = Upstreams(context, self._plans, tile_plans)
+        self.update_assignment(context.assignment)
         self._tables = TableReads(context, self._plans, self._upstream)
         self.dense_reads = DenseReads(context, self._upstream)
         self._tiles = DenseTiles(topology, tile_plans)
@@ -107,6 +108,8 @@ class WorkerExchange:
         if context.relay:
             message = AssignmentRelayed(assignment, context.layout.model)
             context.send_message(context.relay.peer_id, message)
+        else:
+            self._upstream.follow_routings(assignment.routings)
 
     def limit_empty_steps(self, stop_step: float) -> None:
         """Keep the steps from `stop_step` on open for workers that have yet to rejoin."""
@@ -129,7 +132,9 @@ class WorkerExchange:
             plan = self._upstream.handle_reply(source, header, values)
             if plan and header.stage == payloads.Stage.FINAL:
                 self.phases.end_phase(plan.step, "rows")
-        elif isinstance(header, TileValues) and self._upstream.handle_tile(source, header, values):
+        elif isinstance(header, TileValues) and self._upstream.handle_tile(
+            source, tag, header, values
+        ):
             self.dense_reads.handle_tile(header.bucket)
             if header.bucket == FIRST_TILE:
                 self.phases.end_phase(header.version, "first_tile")
@@ -146,7 +151,8 @@ class WorkerExchange:
         timer = self._tables.send_requests(self.step, now)
         if self._unsent_private:
             self._private_time = self._private_time or now + MAX_PRIVATE_DELAY_S
-            if self.get_oldest_version() <= self._unsent_private[0] and now < self._private_time:
+            step = self._unsent_private[0]
+            if self._upstream.may_delay_private_rows(step) and now < self._private_time:
                 return min(timer, self._private_time)
             self._send_private_rows()
         return timer
@@ -170,8 +176,8 @@ class WorkerExchange:
         """Write the dense parameters, now or as they arrive, and return the prefetched rows."""
         self.dense_reads.begin_read(dense, self.step)
         self.phases.end_phase(self.step, "start")
-        if (source := self._upstream.last_source) and source.role == "server" and self.wait_s:
-            self._last_shard = self.context.assignment.shard_servers.index(source)
+        if self.wait_s:
+            self._last_shard = self._upstream.last_shard
         return self._tables.copy_lookups(self.step)
 
     def read_dense(self, dense: Values) -> None:
