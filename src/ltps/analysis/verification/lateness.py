@@ -46,8 +46,10 @@ class LatenessAudit:
         has_budget = sync.staleness_bound >= MIN_STALENESS_BOUND
         refill = min(BUDGET_FRACTION, sync.loss_limit) if has_budget else 0.0
         capacity = WINDOW_STEP_COUNT * refill
+        # A server has one aggregator, whose label follows its shards.
+        shard = event.shard if event.hop == "shard" else 0
         for site in event.sites:
-            key = log, event.generation, event.hop, event.shard, site.site, log.missing_event_count
+            key = log, event.generation, event.hop, shard, site.site, log.missing_event_count
             balance = self._balances.get(key, capacity if log.missing_event_count else 0.0)
             fraction = site.omitted_worker_fraction
             if fraction > balance + FRACTION_TOLERANCE:
