@@ -3,11 +3,11 @@ import pytest
 import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from ltps.exchange.compact.stripes import ANY_ID
 from ltps.exchange.wire.chunk_collector import ChunkCollector
 from ltps.exchange.wire.chunk_writer import Bucket, ChunkWriter
 from ltps.exchange.wire.chunks import ChunkKind, MessageKey, concatenate_chunks
 
-from ltps.exchange.compact.stripes import ANY_ID
 from ltps.link.interfaces import ChunkBatch
 from ltps.tensors.codec import BF16, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
 from tests.exchange.support import GENERATION, create_context, decode_chunks

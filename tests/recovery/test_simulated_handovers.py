@@ -1,9 +1,9 @@
 """Faults in the phases of a handover, on the simulated clock."""
 
 import pytest
-from ltps.server.handover import IncomingHandover, OutgoingHandover
 
 from ltps.exchange.server import ServerExchange
+from ltps.server.handover import IncomingHandover, OutgoingHandover
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import generate_handover_scenario
 from ltps.simulation.workload import WorkloadOptions

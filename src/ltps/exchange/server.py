@@ -69,6 +69,7 @@ class ServerExchange:
         self.failure: str | None = None
         self._worker_ids = assignment.initial_workers
         self._evicted_ids: set[PeerId] = set()
+        """Or exited. A later routing's aggregator must also remove them."""
         self._now = 0.0
         self._requested_stop_step = 0
         self._snapshot_request: tuple[int, SnapshotCallback] | None = None
@@ -185,8 +186,10 @@ class ServerExchange:
             owner.start([own_history, *histories] if own_history else histories)
 
     def record_worker_exit(self, peer_id: PeerId) -> None:
-        if self._aggregator:
-            self._aggregator.remove_exited_worker(peer_id)
+        if peer_id in self._worker_ids:
+            self._evicted_ids.add(peer_id)
+        for aggregator in self._list_aggregators():
+            aggregator.remove_exited_worker(peer_id)
 
     def take_deliveries(self) -> dict[PeerId, Delivery]:
         """Return what the aggregators have accepted of the workers evicted since the last call."""
