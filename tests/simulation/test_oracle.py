@@ -78,7 +78,7 @@ def test_summing_the_accepted_rows_of_a_partial_message_again_is_found(monkeypat
 
 def test_dropped_late_gradient_is_found(monkeypatch):
     monkeypatch.setattr(Owner, "_add_late_parts", lambda *arguments: None)
-    assert_violation("was neither applied")
+    assert_violation("was never applied")
 
 
 def test_gradient_beyond_the_staleness_bound_is_found(monkeypatch):

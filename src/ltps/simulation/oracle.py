@@ -12,7 +12,7 @@ from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
 from ltps.logs.control_events import CheckpointSaved, GenerationStarted, ShardActivated
-from ltps.logs.exchange_events import AggregatorLost, GradientDiscarded, StepClosed
+from ltps.logs.exchange_events import StepClosed
 from ltps.server.node import ServerNode
 from ltps.simulation.batch_oracle import Batch, BatchOracle
 from ltps.simulation.checkpoint_oracle import CheckpointOracle
@@ -108,10 +108,6 @@ class Oracle:
                 generation.frozen_versions[shard, generation.servers[shard]] = event.step
                 generation.servers[shard] = process.peer_id
                 generation.moved_shards.add(shard)
-            case AggregatorLost():
-                self._get_generation(event.generation).counters.lost_aggregators.append(event)
-            case GradientDiscarded():
-                self._get_generation(event.generation).counters.record_discard(event)
             case GenerationStarted():
                 self.checkpoints.check_generation(event)
             case CheckpointSaved():

@@ -1,9 +1,9 @@
 """A model whose values reveal every applied gradient and the version of every pulled row.
 
 A *cell* is one value of a counter parameter. Each worker and step adds 1 to cells of its own,
-which it reuses every CELL_REUSE_PERIOD steps. `row_counters` has a row per cell, so a discard
-event identifies it. In `dense_counters`, steps and workers share rows, so residuals and
-aggregators must merge them. `weights` and `embeddings` get random gradients, so that each
+which it reuses every CELL_REUSE_PERIOD steps. `row_counters` has a row per cell. In
+`dense_counters`, steps and workers share rows, so hops must merge them, also with late
+gradients. `weights` and `embeddings` get random gradients, so that each
 version and its optimizer state are distinct.
 """
 
