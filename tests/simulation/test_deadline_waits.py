@@ -57,7 +57,7 @@ def test_paused_worker_is_omitted_up_to_the_bound_and_awaited_until_it_resumes(
     omitted_steps = [
         item["step"]
         for item in result.get_records("step_closed", hop="aggregator")
-        if item["sites"][0]["absent_senders"] == ["worker:5"]
+        if [site["absent_senders"] for site in item["sites"]] == [["worker:5"]]
     ]
     [step] = list_late_steps(result)
     assert omitted_steps[:staleness_bound] == list(range(step - staleness_bound, step))

@@ -3,10 +3,11 @@
 import math
 
 import pytest
-from ltps.exchange.push import gradient_receiver, lateness
-from ltps.exchange.push.close_rule import CloseRule
 
 from ltps.coordinator.generation import RunningGeneration
+from ltps.exchange.hop import lateness
+from ltps.exchange.hop.close_rule import CloseRule
+from ltps.exchange.owner.owner import Owner
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,
@@ -55,10 +56,14 @@ def test_sender_that_is_omitted_too_often_is_found(monkeypatch):
 
 
 def test_estimate_for_a_worker_that_contributed_is_found(monkeypatch):
-    def estimate_one_more(marker):
-        return (marker.omitted_count + 1) / (marker.worker_count - marker.omitted_count)
+    add_estimate = Owner._add_estimate
 
-    monkeypatch.setattr(gradient_receiver, "compute_estimate_ratio", estimate_one_more)
+    def estimate_one_more(self, rows, gathering, description):
+        add_estimate(self, rows, gathering, description)
+        if self._open.estimate_ratio:
+            self._open.estimate_ratio += 1 / gathering.get_contributors().bit_count()
+
+    monkeypatch.setattr(Owner, "_add_estimate", estimate_one_more)
     assert "estimated the gradients of" in run_job(False).verification.violations[0]
 
 
@@ -89,7 +94,7 @@ def test_retiring_aggregator_logs_a_message_that_missed_the_last_step(monkeypatc
     settings = {"job.step_count": 1, "cluster.sites": ["a", "b"], "cluster.worker_count": 6}
     settings |= {"cluster.shard_count": 1, "cluster.server_count": 2, "sync.loss_limit": 0.6}
     # The last step waits for nobody.
-    monkeypatch.setattr(CloseRule, "_awaits_expiring_gradients", lambda *arguments: False)
+    monkeypatch.setattr(CloseRule, "_awaits_earlier_steps", lambda *arguments: False)
     monkeypatch.setattr(CloseRule, "_record_flush", lambda *arguments: None)
     monkeypatch.setattr(RunningGeneration, "get_final_step", lambda self: None)
     config, workload = create_config(settings), WorkloadOptions(lag_factors={5: 30})

@@ -124,9 +124,9 @@ def test_stragglers_of_consecutive_steps_add_up_only_if_both_were_awaited(monkey
 
 def test_delays_of_a_shard_and_of_its_aggregator_on_one_server_are_told_apart():
     result = run_job({"sync.loss_limit": 0.125}, [Fault("pause", "worker:5", 0.6)])
-    [delay] = result.get_records("step_delayed")
+    [delay] = result.get_records("step_delayed", hop="aggregator")
     index = result.records.index(delay) + 1
-    result.records.insert(index, delay | {"hop": "aggregator", "step": delay["step"] + 1})
+    result.records.insert(index, delay | {"hop": "shard", "step": delay["step"] + 1})
     for record in result.records[index:]:
         record["sequence"] += record["incarnation"] == delay["incarnation"]
     verification = verify_records(result.records)
@@ -184,7 +184,7 @@ def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
 
 
 def test_late_private_message_that_two_receivers_accepted_is_a_violation():
-    result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
+    result = run_job({"cluster.sites": ["a", "b"], "cluster.shard_count": 2})
     for record in result.get_records("step_closed", hop="aggregator", step=6):
         group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_private=True)
         record["messages"] = [*record["messages"], msgspec.to_builtins(group)]

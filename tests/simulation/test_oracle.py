@@ -70,7 +70,9 @@ def test_summing_the_accepted_rows_of_a_partial_message_again_is_found(monkeypat
         accept_partial_message(self, gathering, part)
         gathering.inflows[part.client].partial = None
 
-    scenario = dataclasses.replace(SCENARIO, rules=[FaultRule(source="worker:1", rate_mbit=0.2)])
+    scenario = dataclasses.replace(
+        SCENARIO, rules=[FaultRule(source="worker:1", drop=0.4, delay_ms=80)]
+    )
     assert not run_scenario(scenario).violations
     monkeypatch.setattr(Inbox, "accept_partial_message", forget_accepted_rows)
     assert_violation("no worker has an unapplied increment", scenario)
