@@ -49,13 +49,13 @@ RECOVERY_POINTS = {
         "ltps.coordinator.generation:RunningGeneration.handle_acknowledgment",
     ),
 }
-_HANDOVER = "ltps.server.handover"
+_COPY, _EXCHANGE = "ltps.server.shard_copy", "ltps.exchange.server:ServerExchange"
 HANDOVER_POINTS = {
-    "copy_sent": ("before", f"{_HANDOVER}:OutgoingHandover.handle_acknowledgment"),
-    "copy_received": ("after", f"{_HANDOVER}:IncomingHandover.handle_data"),
-    "shard_frozen": ("after", f"{_HANDOVER}:OutgoingHandover._send_last_round"),
-    "shard_staged": ("after", "ltps.exchange.server:ServerExchange.stage_shard"),
-    "commit_received": ("before", "ltps.exchange.server:ServerExchange._move_shards"),
+    "copy_sent": ("before", f"{_COPY}:OutgoingCopy.handle_acknowledgment"),
+    "copy_received": ("after", f"{_COPY}:IncomingCopy.handle_data"),
+    "steps_held": ("after", f"{_EXCHANGE}.hold_steps"),
+    "shard_frozen": ("after", f"{_COPY}:OutgoingCopy.send_last_round"),
+    "routing_started": ("after", f"{_EXCHANGE}.start_routing"),
 }
 
 
