@@ -1,8 +1,11 @@
-"""With the bucket exchange, tiled gradients and pending parameters give PyTorch's values."""
+"""Tiled gradients and pending parameters give PyTorch's values."""
 
 import copy
+import ctypes
 import io
+import operator
 import os
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -27,14 +30,14 @@ from tests.training.test_minimize_loss import (
     train_model,
 )
 
-pytestmark = pytest.mark.usefixtures("frozen_heap", "bucket_exchange")
+pytestmark = pytest.mark.usefixtures("frozen_heap", "small_tiles")
 
 STEP_COUNT, LEARNING_RATE = 5, 0.05
 INPUTS = torch.randn(STEP_COUNT * 6, 24, generator=torch.Generator().manual_seed(0))
 
 
 @pytest.fixture
-def bucket_exchange(monkeypatch):
+def small_tiles(monkeypatch):
     monkeypatch.setattr(dense_tiles, "TILE_ROW_COUNT", 14)
     monkeypatch.setattr(tiles, "MIN_TILE_ROW_COUNT", 1)
     monkeypatch.setattr(pending, "MIN_MEAN_VALUE_COUNT", 1)
@@ -119,10 +122,12 @@ def run_plain_step(script, inputs):
 
 def train_with_trainer(client, run_step, prepare=lambda _: None):
     model = build_model()
-    script = SimpleNamespace(model=model, weight=model[2].weight, client=client)
+    optimizer = optim.SGD(model.parameters(), LEARNING_RATE)
+    scheduler = optim.lr_scheduler.StepLR(optimizer, 1, gamma=1)
+    script = SimpleNamespace(model=model, optimizer=optimizer, client=client)
 
     def run_script():
-        with Trainer(model, optim.SGD(model.parameters(), LEARNING_RATE)) as trainer:
+        with Trainer(model, optimizer, scheduler) as trainer:
             script.minimize_loss, script.prepared = trainer.minimize_loss, prepare(model)
             for inputs in trainer.iterate_batches(DataLoader(INPUTS, batch_size=6)):
                 client.calls[-1].append("batch")
@@ -142,7 +147,7 @@ def train_with_pytorch(run_step, prepare=lambda _: None):
             optimizer.step()
         optimizer.zero_grad()
 
-    script = SimpleNamespace(model=model, weight=model[2].weight, minimize_loss=minimize_loss)
+    script = SimpleNamespace(model=model, optimizer=optimizer, minimize_loss=minimize_loss)
     script.prepared = prepare(model)
     for inputs in INPUTS.split(6):
         run_step(script, inputs)
@@ -186,6 +191,8 @@ def test_gradient_of_an_untrained_weight_is_not_sent_but_reported():
 
 def test_each_layer_is_awaited_where_it_is_used():
     def run_step(script, inputs):
+        script.optimizer.zero_grad()
+        script.model.zero_grad()
         for index, layer in enumerate(script.model):
             inputs = layer(inputs)
             getattr(script, "client", SimpleNamespace(calls=[[]])).calls[-1].append(index)
@@ -214,15 +221,22 @@ def save_and_load(value):
     return torch.load(io.BytesIO(file.getvalue()), weights_only=False)
 
 
+def read_natively(tensor):
+    """Read the memory as a C++ extension does, without any hook of the tensor."""
+    with torch._C.DisableTorchFunction():
+        data = ctypes.string_at(tensor.data_ptr(), tensor.nbytes)
+    return torch.frombuffer(bytearray(data), dtype=torch.float32)
+
+
 def read_in_thread(script):
     with ThreadPoolExecutor(1) as pool:
-        return pool.submit(torch.clone, script.weight).result()
+        return pool.submit(lambda: read_natively(script.model[2].weight)).result()
 
 
 def read_in_child_process(script):
     read_end, write_end = os.pipe()
     if not (process_id := os.fork()):
-        os.write(write_end, torch.tensor(script.weight).numpy().tobytes())
+        os.write(write_end, read_natively(script.model[2].weight).numpy().tobytes())
         os._exit(0)
     os.waitpid(process_id, 0)
     os.close(write_end)
@@ -230,40 +244,88 @@ def read_in_child_process(script):
         return torch.frombuffer(bytearray(file.read()), dtype=torch.float32)
 
 
+def get_group(script):
+    return script.optimizer.param_groups[0]["params"]
+
+
 READS = {
-    "reference": lambda script: script.weight.clone(),
-    "data": lambda script: script.weight.data.clone(),
-    "keyword": lambda script: torch.cat(tensors=[script.weight]),
-    "constructor": lambda script: torch.tensor(script.model[2].weight),
-    "iteration": lambda script: [torch.tensor(item) for item in script.model.parameters()],
+    "attribute": lambda script: read_natively(script.model[2].weight),
+    "registry": lambda script: read_natively(script.model[2]._parameters["weight"]),
+    "variables": lambda script: torch.cat(tensors=[vars(script.model[2])["_parameters"]["weight"]]),
+    "iteration": lambda script: list(map(read_natively, script.model.parameters())),
+    "group_item": lambda script: read_natively(get_group(script)[2]),
+    "group_iteration": lambda script: list(map(read_natively, get_group(script))),
+    "group_sum": lambda script: list(map(read_natively, operator.add([], get_group(script)))),
+    "group_copy": lambda script: list(map(read_natively, get_group(script).copy())),
     "state_dict": lambda script: copy.deepcopy(script.model.state_dict()),
     "deep_copy": lambda script: copy.deepcopy(script.model).state_dict(),
+    "shallow_copy": lambda script: read_natively(copy.copy(script.model[2]).weight),
     "pickle": lambda script: save_and_load(script.model).state_dict(),
     "thread": read_in_thread,
     "child_process": read_in_child_process,
     "compiled": lambda script: torch.compile(script.model, backend="eager", fullgraph=True)(INPUTS),
 }
-PREPARED_READS = {
-    "alias": lambda model: model[2].weight.detach().clone,
-    "numpy": lambda model: model[2].weight.detach().numpy().copy,
-    "torchscript": lambda model: torch.jit.trace(model, INPUTS).forward.__call__,
+SAVED_REFERENCES = {
+    "parameter": (lambda model: model[2].weight, torch.tensor),
+    "list": (lambda model: list(model[2].parameters()), lambda items: read_natively(items[0])),
+    "registry": (lambda model: model[2]._parameters, lambda items: read_natively(items["weight"])),
+    "weak": (lambda model: weakref.ref(model[2].weight), lambda item: read_natively(item())),
+    "alias": (lambda model: model[2].weight.detach(), read_natively),
+    "numpy": (lambda model: model[2].weight.detach().numpy(), np.copy),
+    "storage": (
+        lambda model: model[2].weight.untyped_storage(),
+        lambda item: torch.Tensor(item.clone()),
+    ),
+    "torchscript": (lambda model: torch.jit.trace(model, INPUTS), lambda item: item(INPUTS)),
 }
+"""How a script saves a reference, and how it reads that."""
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", [*READS, *PREPARED_READS])
+@pytest.mark.parametrize("kind", READS)
 def test_no_read_sees_a_pending_value(kind):
     results = []
 
     def run_step(script, inputs):
         if inputs.equal(INPUTS[18:24]):
-            arguments = [INPUTS] if kind == "torchscript" else []
-            results.append(READS[kind](script) if kind in READS else script.prepared(*arguments))
+            results.append(READS[kind](script))
         run_plain_step(script, inputs)
 
-    calls = check_values(run_step, PREPARED_READS.get(kind, lambda _: None)).calls[3]
+    assert check_values(run_step).calls[3][0] == "batch"
     torch.testing.assert_close(*results)
-    assert (calls[0] == "batch") == (kind in READS)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("is_saved_late", [False, True])
+@pytest.mark.parametrize("kind", SAVED_REFERENCES)
+def test_saved_reference_makes_the_step_wait(kind, is_saved_late):
+    (save_reference, read_reference), results = SAVED_REFERENCES[kind], []
+
+    def run_step(script, inputs):
+        if inputs.equal(INPUTS[18:24]):
+            results.append(read_reference(script.prepared))
+        elif inputs.equal(INPUTS[12:18]) and is_saved_late:
+            script.prepared = save_reference(script.model)
+        run_plain_step(script, inputs)
+
+    calls = check_values(run_step, lambda model: is_saved_late or save_reference(model)).calls[3]
+    torch.testing.assert_close(*results)
+    assert calls.index("2.weight") < calls.index("batch")
+    assert kind == "torchscript" or calls.index("batch") < calls.index("4.weight")
+
+
+def test_storage_from_before_the_trainer_stays_current():
+    client, model = SgdClient(), build_model()
+    storage = model[2].weight.untyped_storage()
+
+    def run_script():
+        with Trainer(model, optim.SGD(model.parameters(), LEARNING_RATE)) as trainer:
+            for inputs in trainer.iterate_batches(DataLoader(INPUTS, batch_size=6)):
+                assert torch.Tensor(storage.clone()).equal(model[2].weight.flatten())
+                trainer.minimize_loss(model(inputs).square().mean())
+
+    client.run_script(run_script)
+    assert not model[2].weight.equal(build_model()[2].weight)
 
 
 def test_parameters_that_training_reads_without_a_guard_are_awaited_first():
@@ -284,7 +346,7 @@ def test_parameters_that_training_reads_without_a_guard_are_awaited_first():
 def test_a_change_of_a_pending_parameter_is_refused():
     def run_step(script, inputs):
         if inputs.equal(INPUTS[18:24]):
-            script.weight.data.mul_(2)
+            script.model[2].weight.data.mul_(2)
         run_plain_step(script, inputs)
 
     with pytest.raises(RuntimeError, match=r"'2\.weight' was modified"):
@@ -296,7 +358,7 @@ def test_a_read_that_a_rollback_interrupts_restarts_the_script():
         if inputs.equal(INPUTS[18:24]):
             script.client.interrupted_step = 3
             with torch.no_grad(), pytest.raises(ScriptRestart):
-                script.weight.sum()
+                script.model[2].weight.sum()
             raise InterruptedError
         run_plain_step(script, inputs)
 

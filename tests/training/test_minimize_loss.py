@@ -36,8 +36,9 @@ class RecordingClient(ScriptedClient):
         self.observed = []
         """What the script's hooks saw."""
         self.late_names = []
-        """By step: the parameters that got their gradient after the rows had left."""
-        self.slice_counts = STEP_COUNT * [0]
+        """By step: the parameters whose gradient was computed after the rows had left."""
+        self.push_counts = STEP_COUNT * [0]
+        """By step: the calls of `push_dense_views`."""
         self.model = None
         self._rows, self._views, self._missing_names = {}, [], []
 
@@ -66,7 +67,7 @@ class RecordingClient(ScriptedClient):
         assert self._rows
         if is_finite := all(np.isfinite(values).all() for _, values in views):
             self._views += copy.deepcopy(views)
-            self.slice_counts[self._step] += 1
+            self.push_counts[self._step] += 1
         return is_finite
 
     def push_gradient(self, gradient, hyperparameters, **options):
@@ -76,7 +77,8 @@ class RecordingClient(ScriptedClient):
         parts = {**self._rows, **gradient.tables, 0: (np.sort(ids), values[ids.argsort()])}
         bits = {key: (ids.tobytes(), values.tobytes()) for key, (ids, values) in parts.items()}
         self.next_record = bits, options
-        self.late_names.append(set(self._missing_names) - set(self._list_missing_gradients()))
+        dense_rows = self._layout.dense_rows
+        self.late_names.append({name for name in self._missing_names if dense_rows[name][0] in ids})
         self._rows, self._views, self._missing_names = {}, [], []
         return super().push_gradient(gradient, hyperparameters, **options)
 
@@ -310,7 +312,6 @@ def ignore_costs():
     with pytest.MonkeyPatch.context() as patch:
         for name in ("SPLIT", "PRODUCT", "NODE"):
             patch.setattr(graph, f"{name}_COST_S", 0)
-        patch.setattr(splitter, "MIN_SLICE_VALUE_COUNT", 1)
         yield
 
 
@@ -334,7 +335,7 @@ def test_any_script_equals_the_separate_calls(kinds, any_kinds, script, is_dynam
 def test_weights_follow_the_rows(kind):
     client = check_equality([kind])
     assert client.late_names == STEP_COUNT * [{"blocks.0.linear.weight", "head.weight"}]
-    assert client.slice_counts == STEP_COUNT * [1]
+    assert client.push_counts == STEP_COUNT * [1 + 2]  # The other gradients, and each weight.
     assert not client.describe_obstacles()
 
 
@@ -413,11 +414,11 @@ def test_weights_of_any_size_are_pushed_once():
     def replace_head(model):
         model.head = nn.Sequential(nn.Linear(WIDTH, 13), nn.Linear(13, 7), nn.Linear(7, 1))
 
-    assert check_equality(["linear"], prepare=replace_head).slice_counts == STEP_COUNT * [3]
+    assert check_equality(["linear"], prepare=replace_head).push_counts == STEP_COUNT * [1 + 4]
 
 
 @ignore_costs()
-def test_no_slice_precedes_or_follows_a_non_finite_weight_gradient():
+def test_no_tile_precedes_or_follows_a_non_finite_weight_gradient():
     def replace_head(model):
         model.head = nn.Sequential(nn.Linear(WIDTH, 16), nn.Linear(16, 1))
         model.extra = nn.Linear(10, 10, bias=False)
@@ -426,7 +427,7 @@ def test_no_slice_precedes_or_follows_a_non_finite_weight_gradient():
         inputs = torch.full((2, 10), torch.inf if script.trainer.step_index == 1 else 1.0)
         script.minimize_loss(script.model(ids) + script.model.extra(inputs).sum())
 
-    assert check_equality(["linear"], run_step, prepare=replace_head).slice_counts == [3, 0, 3, 3]
+    assert check_equality(["linear"], run_step, prepare=replace_head).push_counts == [5, 0, 5, 5]
 
 
 @pytest.mark.parametrize(
@@ -503,13 +504,13 @@ def test_rows_of_a_changed_model_are_not_sent(change_model, monkeypatch):
 
 @ignore_costs()
 def test_step_is_not_repeated_after_its_rows_left(monkeypatch):
-    def raise_memory_error(_):
+    def raise_memory_error(*_):
         raise MemoryError
 
     def run_step(script, ids):
         with contextlib.suppress(MemoryError):
             script.minimize_loss(script.model(ids))
 
-    monkeypatch.setattr(graph.WeightProduct, "backpropagate", raise_memory_error)
+    monkeypatch.setattr(graph.WeightProduct, "compute_tile", raise_memory_error)
     with pytest.raises(RuntimeError, match="cannot be repeated"):
         train_model(Trainer.minimize_loss, [], run_step)

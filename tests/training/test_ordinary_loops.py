@@ -20,7 +20,7 @@ class ChangingClient(RecordingClient):
         self.begin_step()
         return self.dense
 
-    def begin_step(self):
+    def begin_step(self, allows_pending_dense=False):
         start = super().begin_step()
         if hasattr(self, "dense"):
             self.dense[:] = np.random.default_rng(self._step).standard_normal(self.dense.shape)

@@ -348,7 +348,7 @@ class AdvancingClient(RecordingClient):
         self.dense = super().get_dense()
         return self.dense
 
-    def begin_step(self):
+    def begin_step(self, allows_pending_dense=False):
         self.dense[:] = len(self.steps)
         return super().begin_step()
 

@@ -9,7 +9,6 @@ import numpy as np
 
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.worker.gradient import Gradient
-from ltps.exchange.worker.gradient_buckets import CheckedGradient
 from ltps.link.interfaces import Peer
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
@@ -184,9 +183,8 @@ class TrainingScript:
         else:
             gradient.dense_values[0, 0] = np.nan
         if is_finite and self._weight_s:
-            rows = CheckedGradient(Gradient(ids[:0], gradient.dense_values[:0], gradient.tables))
             is_last = start.step + 1 >= self._stop_step and not workload.options.breaks_loop
-            self._node.push_rows(rows, workload.hyperparameters, is_flush or is_last)
+            self._node.push_rows(gradient.tables, workload.hyperparameters, is_flush or is_last)
             dense = dataclasses.replace(gradient, tables={})
             dense = self._push_first_tiles(dense)
             self._call_later(
@@ -199,8 +197,7 @@ class TrainingScript:
         """Send some of the first dense rows, and return the others."""
         rows, values = gradient.dense_rows, gradient.dense_values
         count = self._rng.integers(len(rows))
-        part = CheckedGradient(Gradient(rows[:0], values[:0], {}, [(0, values[:count])]))
-        self._node.send_slice(part.critical)
+        self._node.push_dense_views([(0, values[:count])])
         return Gradient(rows[count:], values[count:], {})
 
     def _end_step(self, start: StepStart, gradient: Gradient, is_flush: bool, now: float) -> None:
@@ -208,13 +205,13 @@ class TrainingScript:
         self._next_step = start.step + 1
         self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
         is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
-        encoded = CheckedGradient(gradient)
+        gradient = gradient.refuse_non_finite()
         # A first step has no interval from which `ltps verify` could subtract the waits.
         is_first = start.generation != self._pushed_generation
         script_s = self._script_s if is_first or self._node.is_step_interrupted() else None
         self._pushed_generation = start.generation
         self._node.push_gradient(
-            encoded, workload.hyperparameters, is_last, is_flush, now, script_s=script_s
+            gradient, workload.hyperparameters, is_last, is_flush, now, script_s=script_s
         )
         self._begin_step()
 

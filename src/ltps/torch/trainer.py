@@ -134,6 +134,7 @@ class Trainer:
         self._schedule.disable_local_updates()
         self._schedule.record_tables(self._spec)
         self._replica = ModelReplica(model, self._spec, self._pull_rows, self.worker_count)
+        self._replica.pending.allow_deferral(self, model, optimizers)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
         trained = [item.name for item in self._spec.parameters if item.group_index is not None]
         self._gradient_monitor = GradientMonitor(
@@ -271,10 +272,9 @@ class Trainer:
         linear layers' weights while they travel.
         """
         self._check_rows_unsent()
-        if self._splitter.is_enabled and not self.is_skipping:
+        if not self.is_skipping:
             is_clipped = max_norm is not None or self._steps.norm_limit is not None
-            push_dense = self._steps.push_weights, self._steps.push_tiles
-            self._splitter.run_backward(loss, self._push_rows, *push_dense, is_clipped)
+            self._splitter.run_backward(loss, self._push_rows, self._steps.push_tiles, is_clipped)
         else:
             loss.backward()
         if max_norm is not None:

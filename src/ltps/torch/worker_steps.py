@@ -11,7 +11,7 @@ from ltps.checkpoint.parts import list_changed_buffers
 from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import Ids
 from ltps.torch.data.batches import Batch, BatchSource, DataEnd, RowPrefetcher
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
@@ -142,25 +142,10 @@ class WorkerSteps:
                     self._replica.has_pushed_rows = True
                     self._replica.pushed_tables.update(tables)
 
-    def push_weights(self, weights: list[torch.Tensor]) -> bool:
-        """After the rows, send the final gradients of `weights`. Return whether that was done."""
-        with self._client.script_clock.exclude_time():
-            replica = self._replica
-            is_sent = replica.has_pushed_rows and self._client.push_dense_views(
-                replica.view_dense_gradients(weights)
-            )
-            replica.pushed_weights.update(weights if is_sent else ())
-        return is_sent
-
     def push_tiles(self, products: list[WeightProduct]) -> None:
         """After the rows, compute `products` and send the whole dense gradient."""
-
-        def push_views(views: list[tuple[int, Values]]) -> bool:
-            with self._client.script_clock.exclude_time():
-                return self._client.push_dense_views(views)
-
         if self._replica.has_pushed_rows:
-            self._replica.push_tiles(products, push_views)
+            self._replica.push_tiles(products, self._client.push_dense_views)
 
     def _wait_for_dense_rows(self, rows: range) -> bool:
         with self._client.script_clock.exclude_time():
@@ -203,7 +188,7 @@ class WorkerSteps:
             self._prefetcher.load_batches(state.source, state.next_step)
             self._request_next_rows(state.source, state.next_step)
             self._log_step_count_estimate()
-        self.begin_step(allows_pending_dense=self._replica.pending.is_enabled)
+        self.begin_step(allows_pending_dense=self._replica.pending.can_defer)
 
     def _submit_pending_states(self) -> None:
         """A checkpoint needs this worker's state, so none is saved while the loss is bad."""
@@ -290,11 +275,7 @@ class WorkerSteps:
         with client.script_clock.exclude_time():
             self._replica.pending.end_deferral()
             self._replica.reset_step()
-            start = (
-                client.begin_step(allows_pending_dense=True)
-                if allows_pending_dense
-                else client.begin_step()
-            )
+            start = client.begin_step(allows_pending_dense)
             self.start, self.has_placeholder_rows = start, False
             self._replica.record_published_values(allows_pending_dense and client.has_pending_dense)
             if not (start and start.generation == self.state.generation):

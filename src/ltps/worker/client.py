@@ -1,7 +1,6 @@
 """The blocking interface between a training script's thread and its WorkerNode."""
 
 import contextlib
-import dataclasses
 import functools
 import os
 import sys
@@ -16,8 +15,7 @@ from ltps.config.schema import DataScope
 from ltps.control.script_messages import FinishRequested, LoopProgress
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.worker.gradient import NO_ROWS, Gradient
-from ltps.exchange.worker.gradient_buckets import CheckedGradient
+from ltps.exchange.worker.gradient import DenseViews, Gradient, TableGradients, are_finite
 from ltps.exchange.worker.reads import RowLookup
 from ltps.link.interfaces import Peer
 from ltps.tensors.codec import limits_magnitude
@@ -229,7 +227,7 @@ class WorkerClient:
     @script_clock.exclude_time()
     def push_rows(
         self,
-        tables: dict[str, tuple[Ids, Values]],
+        tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
     ) -> bool:
@@ -239,20 +237,16 @@ class WorkerClient:
         `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
         """
         self._continue_unwinding()
-        encoded = CheckedGradient(Gradient(*NO_ROWS, tables))
-        if encoded.is_finite:
-            self._loop.call_soon(lambda _: self._node.push_rows(encoded, hyperparameters, is_flush))
-        return encoded.is_finite
+        if is_finite := are_finite(values for _, values in tables.values()):
+            self._loop.call_soon(lambda _: self._node.push_rows(tables, hyperparameters, is_flush))
+        return is_finite
 
-    def push_dense_views(self, views: list[tuple[int, Values]]) -> bool:
+    @script_clock.exclude_time()
+    def push_dense_views(self, views: DenseViews) -> bool:
         """Like `push_rows`, after it and any number of times, for `Gradient.dense_views`."""
-        encoded = CheckedGradient(Gradient(*NO_ROWS, {}, views))
-        if encoded.is_finite:
-            self._send_slice(encoded.critical)
-        return encoded.is_finite
-
-    def _send_slice(self, part: Gradient) -> None:
-        self._loop.call_soon(lambda _: self._node.send_slice(part))
+        if is_finite := are_finite(values for _, values in views):
+            self._loop.call_soon(lambda _: self._node.push_dense_views(views))
+        return is_finite
 
     @script_clock.exclude_time()
     def push_gradient(
@@ -270,13 +264,12 @@ class WorkerClient:
         `norm_limit` is the `max_norm` and `norm_type` with which to clip the averaged gradient.
         `awaits_all_workers` makes the step wait for every worker, as a flush does.
         """
-        gradient = dataclasses.replace(gradient, is_clipped=limits_magnitude(norm_limit))
         self._continue_unwinding()
-        encoded = CheckedGradient(gradient)
+        gradient = gradient.refuse_non_finite(limits_magnitude(norm_limit))
         self._loop.call_soon(
             functools.partial(
                 self._node.push_gradient,
-                encoded,
+                gradient,
                 hyperparameters,
                 is_last,
                 is_flush,
@@ -288,7 +281,7 @@ class WorkerClient:
         )
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
-        return encoded.is_finite
+        return not gradient.refused_row_count
 
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))

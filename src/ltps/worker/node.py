@@ -16,8 +16,7 @@ from ltps.control.script_messages import BuffersRequested, LoopProgress, Renorma
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import Context
-from ltps.exchange.worker.gradient import NO_ROWS, Gradient
-from ltps.exchange.worker.gradient_buckets import CheckedGradient
+from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, TableGradients
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.flow.interfaces import ChunkCounts, Payload
@@ -52,7 +51,7 @@ class StepStart:
     needs_state: bool
     """Whether a checkpoint needs `submit_state` for this step."""
     prefetched_rows: Mapping[str, RowLookup]
-    """By table: copies that another thread may gather from."""
+    """By table: lookups that another thread may gather from."""
     first_step: int = 0
     """The generation's first step."""
     first_absent_step: int = 0
@@ -190,7 +189,7 @@ class WorkerNode:
     def has_dense_rows(self, rows: range) -> bool:
         """Return whether `rows` are current, or the step is interrupted. Safe on any thread."""
         plane = self._get_caller_data_plane()
-        return not isinstance(plane, WorkerExchange) or plane.dense_reads.has_rows(rows)
+        return plane is None or plane.dense_reads.has_rows(rows)
 
     def await_dense_rows(self, rows: range, on_ready: Callable[[None], None]) -> None:
         self._operation = lambda now: on_ready(None) if self.has_dense_rows(rows) else math.inf
@@ -312,22 +311,25 @@ class WorkerNode:
     def release_shards(self) -> None:
         self.control.needs_shards = False
 
-    def send_slice(self, part: Any) -> None:
-        """`part` is finite."""
-        if plane := self._get_caller_data_plane():
-            plane.send_slice(part)
-
-    def push_rows(self, rows: Any, hyperparameters: Hyperparameters, is_flush: bool) -> None:
+    def push_rows(
+        self, tables: TableGradients, hyperparameters: Hyperparameters, is_flush: bool
+    ) -> None:
+        """`tables` are finite."""
         if plane := self._get_caller_data_plane():
             plane.idle_step_count = self.control.idle_step_count
-            plane.push_rows(rows, hyperparameters, is_flush or self._is_flushed(plane))
+            plane.push_rows(tables, hyperparameters, is_flush or self._is_flushed(plane))
+
+    def push_dense_views(self, views: DenseViews) -> None:
+        """`views` are finite, and follow `push_rows`."""
+        if plane := self._get_caller_data_plane():
+            plane.push_dense_rows(Gradient(*NO_ROWS, {}, views))
 
     def _is_flushed(self, plane: WorkerExchange) -> bool:
         return self.control.is_flushed(plane.step + 1)
 
     def push_gradient(
         self,
-        gradient: Any,
+        gradient: Gradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
         is_flush: bool,
@@ -359,7 +361,7 @@ class WorkerNode:
     def push_idle_step(self, now: float) -> None:
         if plane := self._get_caller_data_plane():
             self.context.events.emit(IdleStep(plane.context.generation, plane.step))
-            self.push_gradient(CheckedGradient(Gradient(*NO_ROWS, {})), [], False, True, now)
+            self.push_gradient(Gradient(*NO_ROWS, {}), [], False, True, now)
 
     def average_metrics(
         self,
@@ -477,9 +479,9 @@ class WorkerNode:
             return
         if self._data_plane:
             self._data_plane.close("rollback")
-        arguments = self.context, identity, assignment, self._layout
+        context = Context(self.context, identity, assignment, self._layout)
         is_initial = identity.peer_id in assignment.initial_workers
-        self._data_plane = WorkerExchange(Context(*arguments), is_initial)
+        self._data_plane = WorkerExchange(context, is_initial)
         self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:
@@ -505,7 +507,7 @@ class WorkerNode:
 
     def _poll_operation(self, operation: Callable[[float], float | None], now: float) -> float:
         plane = self._data_plane
-        if plane and self._wait_start_time is not None and not plane.has_backlog:
+        if plane and self._wait_start_time is not None:
             plane.wait_s += now - self._wait_start_time
         self._operation = self._wait_start_time = None
         timer = operation(now)

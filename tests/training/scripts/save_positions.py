@@ -62,7 +62,7 @@ if __name__ == "__main__":
         client = ScriptedClient({SAVED_STEP: "preemption"})
         begin_step = client.begin_step
 
-        def save_state(name=name, client=client, begin_step=begin_step):
+        def save_state(*_, name=name, client=client, begin_step=begin_step):
             try:
                 return begin_step()
             except ProcessKilled:

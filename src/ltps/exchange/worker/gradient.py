@@ -1,11 +1,16 @@
 """A worker's gradient for one step."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
+from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Values
+
+TableGradients = dict[str, tuple[Ids, Values]]
+DenseViews = list[tuple[int, Values]]
+"""Runs of consecutive dense rows: the first id and the values of each."""
 
 NO_ROWS: tuple[Ids, Values] = np.empty(0, np.int64), np.empty((0, DENSE_WIDTH), np.float32)
 
@@ -16,13 +21,26 @@ class Gradient:
 
     dense_rows: Ids
     dense_values: Values
-    tables: dict[str, tuple[Ids, Values]]
-    dense_views: list[tuple[int, Values]] = field(default_factory=list)
-    """Further dense rows, which are not copied into `dense_values`: the first id and the values."""
-    is_clipped: bool = False
-    """Whether the shards clip it, so that any finite magnitude is safe."""
+    tables: TableGradients
+    dense_views: DenseViews = field(default_factory=list)
+    """Further dense rows, which are not copied into `dense_values`."""
+    refused_row_count: int = 0
+    """Of the non-finite gradient that this empty one replaces."""
 
     def iterate_dense_parts(self) -> Iterator[tuple[Ids, Values]]:
         yield self.dense_rows, self.dense_values
         for first_row, values in self.dense_views:
             yield np.arange(first_row, first_row + len(values)), values
+
+    def refuse_non_finite(self, is_clipped: bool = False) -> "Gradient":
+        """Return this gradient if the shards can apply all of it, and otherwise an empty one."""
+        parts = [self.dense_values, *(item[1] for item in self.dense_views)]
+        parts += [values for _, values in self.tables.values()]
+        if are_finite(parts, is_clipped):
+            return self
+        return Gradient(*NO_ROWS, {}, refused_row_count=sum(map(len, parts)))
+
+
+def are_finite(parts: Iterable[Values], is_clipped: bool = False) -> bool:
+    """A gradient that the shards clip may have any finite magnitude."""
+    return all(find_finite_rows(np.ascontiguousarray(part), is_clipped).all() for part in parts)

@@ -9,29 +9,11 @@ import numpy as np
 from ltps.exchange.plans.plan import Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.topology import Topology
-from ltps.exchange.worker.gradient import Gradient
-from ltps.tensors.codec import find_finite_rows
+from ltps.exchange.worker.gradient import Gradient, TableGradients
 from ltps.tensors.layout import Ids, Layout, Values
 
 
-class CheckedGradient:
-    """A gradient whose values are finite, or else an empty one."""
-
-    def __init__(self, gradient: Gradient) -> None:
-        parts = [gradient.dense_values, *(item[1] for item in gradient.dense_views)]
-        parts += [values for _, values in gradient.tables.values()]
-        self.is_finite = all(
-            find_finite_rows(np.ascontiguousarray(part), gradient.is_clipped).all()
-            for part in parts
-        )
-        self.non_finite_row_count = 0 if self.is_finite else sum(map(len, parts))
-        no_rows = gradient.dense_rows[:0], gradient.dense_values[:0]
-        self.critical = gradient if self.is_finite else Gradient(*no_rows, {})
-
-
-def split_table_rows(
-    layout: Layout, plan: StepPlan, tables: dict[str, tuple[Ids, Values]]
-) -> tuple[Rows, Rows]:
+def split_table_rows(layout: Layout, plan: StepPlan, tables: TableGradients) -> tuple[Rows, Rows]:
     """Return copies of the shared and of the private rows."""
     positions = [
         plan.insert_rows(layout.table_segments[key], ids) for key, (ids, _) in tables.items()

@@ -28,8 +28,8 @@ from ltps.exchange.wire.payloads import (
     Reply,
     TileValues,
 )
-from ltps.exchange.worker.gradient import Gradient
-from ltps.exchange.worker.gradient_buckets import CheckedGradient, DenseTiles, split_table_rows
+from ltps.exchange.worker.gradient import Gradient, TableGradients
+from ltps.exchange.worker.gradient_buckets import DenseTiles, split_table_rows
 from ltps.exchange.worker.phase_log import PhaseLog
 from ltps.exchange.worker.reads import DenseReads, RowLookup, TableReads
 from ltps.flow.interfaces import Payload
@@ -42,9 +42,6 @@ from ltps.tensors.shard_state import can_split_step
 
 
 class WorkerExchange:
-    has_backlog = False
-    """The staleness bound limits what a slow uplink can queue."""
-
     def __init__(self, context: Context, is_initial: bool) -> None:
         self.context = context
         context.events.emit(WorkerConnected(context.identity.peer_id.hex()))
@@ -194,20 +191,20 @@ class WorkerExchange:
         return lookup
 
     def push_rows(
-        self, rows: CheckedGradient, hyperparameters: Hyperparameters, is_flush: bool
+        self, tables: TableGradients, hyperparameters: Hyperparameters, is_flush: bool
     ) -> None:
         """Send all tables' finite gradients, ahead of a `push_gradient` that does not clip."""
-        self._begin_push(rows.critical, hyperparameters, is_flush, None)
+        self._begin_push(tables, hyperparameters, is_flush, None)
 
     def _begin_push(
         self,
-        gradient: Gradient,
+        tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
         norm_limit: tuple[float, float] | None,
     ) -> Description:
         context, layout, step = self.context, self.context.layout, self.step
-        segments = sorted(layout.table_segments[name] for name in gradient.tables)
+        segments = sorted(layout.table_segments[name] for name in tables)
         is_flush = is_flush or step + 1 >= self._stop_step
         # A clipped step's scale depends on every worker's gradient.
         self._needs_complete_steps |= norm_limit is not None or self.idle_step_count > 0
@@ -228,7 +225,7 @@ class WorkerExchange:
         if context.topology.has_tables:
             self._send_private_rows()
             self._tables.send_requests(step, math.inf)
-            shared, private = split_table_rows(layout, self._plans[step], gradient.tables)
+            shared, private = split_table_rows(layout, self._plans[step], tables)
             self._upstream.send_gradient(step, SHARED, shared, description, self._provenance)
             self.phases.end_phase(step, "row_push")
             self._unsent_private = step, private, description
@@ -236,7 +233,7 @@ class WorkerExchange:
                 self._send_private_rows()
         return description
 
-    def send_slice(self, gradient: Gradient) -> None:
+    def push_dense_rows(self, gradient: Gradient) -> None:
         """Send the tiles that the dense rows of `gradient` complete. It follows `push_rows`."""
         if (description := self._description) is None:
             raise RuntimeError(f"dense rows of step {self.step} were pushed before the tables")
@@ -250,7 +247,7 @@ class WorkerExchange:
 
     def push_gradient(
         self,
-        gradient: CheckedGradient,
+        gradient: Gradient,
         hyperparameters: Hyperparameters,
         is_last: bool,
         is_flush: bool,
@@ -259,17 +256,17 @@ class WorkerExchange:
         norm_limit: tuple[float, float] | None = None,
         awaits_all_workers: bool = False,
     ) -> None:
-        """Send the rest of the current step's gradient, which is empty if it is not finite."""
+        """Send the rest of the current step's gradient, a result of `refuse_non_finite`."""
         step = self.step
-        if gradient.non_finite_row_count:
-            self._upstream.account.refuse_rows(step, gradient.non_finite_row_count)
-        if self._description and gradient.critical.tables:
+        if gradient.refused_row_count:
+            self._upstream.account.refuse_rows(step, gradient.refused_row_count)
+        if self._description and gradient.tables:
             raise ValueError("a table has a gradient that was not passed to push_rows")
         is_flush = is_flush or is_last or awaits_all_workers
         description = self._description or self._begin_push(
-            gradient.critical, hyperparameters, is_flush, norm_limit
+            gradient.tables, hyperparameters, is_flush, norm_limit
         )
-        self.send_slice(gradient.critical)
+        self.push_dense_rows(gradient)
         self._end_push(description)
         if is_last or self.step >= self._stop_step:
             self.leave()

@@ -1,19 +1,22 @@
 """Dense parameters as views of the worker's snapshot, and the packing of their gradients."""
 
 import contextlib
+import functools
 import itertools
-from collections.abc import Collection, Iterator
+import sys
+from collections.abc import Iterator
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from ltps.exchange.worker.gradient import DenseViews
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.memory import libc
 from ltps.torch.model.checksum import compute_checksums
 
 MIN_VIEW_ROW_COUNT = 4096
-"""A smaller gradient costs less to copy than to encode with calls of its own."""
+"""A smaller gradient costs less to copy than to send with calls of its own."""
 _MIN_TRIM_BYTES = 16 << 20
 """A smaller model gains more from keeping the heap whose page faults the launcher has taken."""
 _TRIMMED_STEP_COUNT = 2
@@ -144,30 +147,19 @@ class DenseParameters:
         actual, expected = self._parameters[name].data, self._copied_values[name]
         return actual.view(torch.int32).equal(expected.view(torch.int32))
 
-    def view_gradients(self, parameters: Collection[Tensor]) -> list[tuple[int, Values]]:
-        """Return the whole rows of the gradients of `parameters`, as `Gradient.dense_views`."""
-        return [
-            (self._rows[self._names[item]].start, _view_rows(item.grad))
-            for item in parameters
-            if item.grad is not None and item.numel() >= DENSE_WIDTH
-        ]
-
-    def pack_gradients(
-        self, pushed: Collection[Tensor], is_complete: bool
-    ) -> tuple[Ids, Values, list[tuple[int, Values]]]:
+    def pack_gradients(self, has_pushed_tiles: bool) -> tuple[Ids, Values, DenseViews]:
         """Return the `dense_rows`, `dense_values` and `dense_views` of a `Gradient`.
 
-        They omit the result of `view_gradients(pushed)`, or everything if `is_complete`.
+        They are empty if `has_pushed_tiles`.
         """
         self._gradient_count += 1
         views, packed_gradients = [], {}
         for name, parameter in self._parameters.items():
-            if is_complete or (gradient := parameter.grad) is None:
+            if has_pushed_tiles or (gradient := parameter.grad) is None:
                 continue
             gradient, rows = gradient.detach().to_dense(), self._rows[name]
-            if parameter in pushed or len(rows) >= MIN_VIEW_ROW_COUNT:
-                if parameter not in pushed:
-                    views.append((rows.start, _view_rows(gradient)))
+            if len(rows) >= MIN_VIEW_ROW_COUNT:
+                views.append((rows.start, _view_rows(gradient)))
                 row_count = gradient.numel() // DENSE_WIDTH
                 if rows := rows[row_count:]:
                     gradient = gradient.reshape(-1)[row_count * DENSE_WIDTH :]
@@ -203,9 +195,18 @@ def _view_rows(gradient: Tensor) -> Values:
 
 
 def has_alias(parameter: Tensor) -> bool:
-    """The parameter and the storage's Python object are two users. A placeholder has stride 0."""
-    storage = parameter.untyped_storage()
-    return torch._C._storage_Use_Count(storage._cdata) > 2 and all(parameter.stride())
+    """Return whether anything else refers to its storage. A placeholder has stride 0."""
+    return _count_storage_users(parameter) != _count_sole_user() and all(parameter.stride())
+
+
+def _count_storage_users(tensor: Tensor) -> tuple[int, int]:
+    storage = tensor.untyped_storage()
+    return torch._C._storage_Use_Count(storage._cdata), sys.getrefcount(storage)
+
+
+@functools.cache
+def _count_sole_user() -> tuple[int, int]:
+    return _count_storage_users(torch.empty(1, device="cpu"))
 
 
 def describe_view(parameter: Tensor) -> tuple[object, ...]:

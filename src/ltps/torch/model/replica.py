@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.worker.gradient import Gradient, TableGradients
 from ltps.tensors.layout import Ids, Layout, Values
 from ltps.tensors.model import ModelSpec
 from ltps.torch.model.dense_embeddings import find_torchrec_tables
@@ -38,8 +38,6 @@ class ModelReplica:
         self.tables: dict[str, RemoteTable] = {}
         self.pushed_tables: set[str] = set()
         """Those whose gradient of this step has left before the others."""
-        self.pushed_weights: set[Tensor] = set()
-        """Those whose `view_dense_gradients` have followed these tables' gradients."""
         self.has_pushed_rows = self._has_pushed_tiles = False
         self.on_reset: Callable[[], None] = lambda: None
         self.wait_for_rows: Callable[[range], bool] = lambda _: False
@@ -120,7 +118,7 @@ class ModelReplica:
         return self._dense is not None and self._dense.has_other_values()
 
     def check_unmodified(self, is_final: bool = False) -> None:
-        self.pending.end_deferral(has_trained=not is_final)
+        self.pending.end_deferral()
         if self._dense:
             self._dense.check_unmodified(is_final)
         for table in self.tables.values():
@@ -129,7 +127,6 @@ class ModelReplica:
     def reset_step(self) -> None:
         self.on_reset()
         self.pushed_tables.clear()
-        self.pushed_weights.clear()
         self.has_pushed_rows = self._has_pushed_tiles = False
         torch.clear_autocast_cache()
         self.predictor.release_batch()
@@ -154,21 +151,16 @@ class ModelReplica:
         check_remappers_frozen(self._id_remappers)
         if not self.has_pushed_rows:  # No code of the script has run since the check before that.
             self.check_unmodified()
-        rows, values, views = self._dense.pack_gradients(
-            self.pushed_weights, self._has_pushed_tiles
-        )
+        rows, values, views = self._dense.pack_gradients(self._has_pushed_tiles)
         tables = self.collect_row_gradients()
         return Gradient(rows, values, tables, views)
-
-    def view_dense_gradients(self, weights: list[Tensor]) -> list[tuple[int, Values]]:
-        return self._dense.view_gradients(weights) if self._dense else []
 
     def push_tiles(self, products: list[WeightProduct], push_views: PushViews) -> None:
         """Send the whole dense gradient, which `collect_gradient` then omits."""
         self._has_pushed_tiles = True
         self._tiles.send_gradient(products, push_views)
 
-    def collect_row_gradients(self) -> dict[str, tuple[Ids, Values]]:
+    def collect_row_gradients(self) -> TableGradients:
         return {
             name: gradient
             for name, table in self.tables.items()

@@ -77,7 +77,12 @@ class RemoteOptimizer:
                 )
 
     def _list_members(self) -> list[list[int]]:
-        return [[id(group), *map(id, group["params"])] for group in self._optimizer.param_groups]
+        groups = self._optimizer.param_groups  # `list.copy` waits for no pending parameter.
+        return [
+            [id(group), *map(id, list.copy(items) if isinstance(items, list) else items)]
+            for group in groups
+            for items in [group["params"]]
+        ]
 
 
 def adopt_backward_optimizers(model: nn.Module) -> dict[Tensor, list[Optimizer]]:

@@ -12,7 +12,7 @@ from ltps.torch.model.overlap.products import WeightProduct, is_product, may_rec
 from ltps.torch.model.table_gradient import is_lookup_node
 
 SPLIT_COST_S, PRODUCT_COST_S, NODE_COST_S = 1e-3, 1e-4, 1e-5
-"""What a split adds: a second stage, each deferred product, and the inspection of each node."""
+"""What a split adds: further pushes, each deferred product, and the inspection of each node."""
 _MULTIPLY_S = 3e-11
 _ROW_VALUE_S = 4e-8
 """The time of a multiplication, and of a row value's exchange on a slow link."""
@@ -28,7 +28,6 @@ class SplitPlan:
     obstacles: list[str]
     """Why weight gradients keep the ordinary order."""
     products: list[WeightProduct] = field(default_factory=list)
-    """In ascending order of their weights' sizes."""
     inputs: list[GradientEdge] = field(default_factory=list)
     """For `backward(inputs=...)`: selects everything except the weights of `products`."""
 
@@ -57,7 +56,7 @@ def plan_split(root: Node, names: Mapping[Tensor, str], row_value_count: int) ->
     elif _ROW_VALUE_S * row_value_count <= cost_s:
         plan.obstacles.append("the rows take less time than a split would")
     else:
-        plan.products = sorted(products.values(), key=lambda item: item.weight.numel())
+        plan.products = list(products.values())
         # A product's node is selected too, since it may lead to no other leaf.
         nodes = [products[node].node if node in products else node for node in leaves]
         plan.inputs = [GradientEdge(node, 0) for node in nodes]

@@ -1,31 +1,35 @@
 """Waits for each dense parameter's new values at its first use (journal/worker-tiles.md).
 
-A pending parameter has a class of its own, so any PyTorch function on it waits, in any thread. So
-does its access through a module, which may hand it to code that ignores that class.
+A parameter is pending only while the script has no reference to it, and it waits when a module or
+an optimizer hands one out. It also has a class of its own, for code that copies a module's state.
 """
 
 import functools
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import threading
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch._dynamo import callback_handler, convert_frame
-from torch.autograd.graph import get_gradient_edge
+from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves
 
-from ltps.torch.model.dense_parameters import has_alias
+from ltps.torch.model.overlap.references import ReferenceCounter
 from ltps.torch.model.remote_table import METADATA_FUNCTIONS, lookup_lock
 
 MIN_MEAN_VALUE_COUNT = 1 << 13
 """Of a model's parameters. A smaller one arrives in less time than its guard takes."""
 _GRADIENT = vars(torch._C.TensorBase)["grad"]
 _VALUE_FREE_FUNCTIONS = METADATA_FUNCTIONS | {_GRADIENT.__get__, _GRADIENT.__set__}
-_GET_ATTRIBUTE, _NAMED_MEMBERS = nn.Module.__getattr__, nn.Module._named_members
+_GET_ATTRIBUTE = nn.Module.__getattr__
 
 _owners: dict[int, "PendingParameters"] = {}
 """By the id of each pending parameter."""
+_zeroing_thread_ids: set[int] = set()
+"""Of the threads in `zero_grad`, which neither reads nor keeps a parameter."""
+_replaced_attributes: dict[tuple[type, str], Any] = {}
 _has_compiled = False
 
 
@@ -48,6 +52,30 @@ class _PendingParameter(nn.Parameter):
         return _wait_for_value(self).__deepcopy__(memo)
 
 
+class _GuardedList(list[Tensor]):
+    """The "params" of an optimizer's group."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (list(self),)
+
+    def __radd__(self, other: list[Tensor]) -> list[Tensor]:
+        return other + list(self)
+
+
+def _guard_list_method(name: str) -> Callable[..., Any]:
+    def call_method(self: _GuardedList, *arguments: Any) -> Any:
+        _wait_for_values(list.__iter__(self))
+        return getattr(list, name)(self, *arguments)
+
+    return call_method
+
+
+for _name in ("getitem", "iter", "reversed", "add", "mul", "rmul"):
+    setattr(_GuardedList, f"__{_name}__", _guard_list_method(f"__{_name}__"))
+for _name in ("copy", "pop"):
+    setattr(_GuardedList, _name, _guard_list_method(_name))
+
+
 class PendingParameters:
     def __init__(
         self,
@@ -65,37 +93,42 @@ class PendingParameters:
         self._check_values = check_values
         self._names: dict[int, str] = {}
         """Of the pending parameters, by id."""
-        self._eager_names: set[str] | None = None
-        """Those that no guard saw in the probe: a first step, with guards but current values."""
-        self._is_deferring = False
-        value_count = sum(map(Tensor.numel, parameters.values()))
-        self._is_large = value_count >= MIN_MEAN_VALUE_COUNT * len(parameters)
+        self._references: ReferenceCounter | None = None
+
+    def allow_deferral(
+        self, trainer: object, model: nn.Module, optimizers: Iterable[Optimizer]
+    ) -> None:
+        value_count = sum(map(Tensor.numel, self._parameters.values()))
+        if value_count >= MIN_MEAN_VALUE_COUNT * len(self._parameters) > 0:
+            groups = [group for item in optimizers for group in item.param_groups]
+            for group in groups:
+                group["params"] = _GuardedList(group["params"])
+            self._references = ReferenceCounter(trainer, model, [item["params"] for item in groups])
 
     @property
-    def is_probing(self) -> bool:
-        return self._eager_names is None
-
-    @property
-    def is_enabled(self) -> bool:
+    def can_defer(self) -> bool:
         """Compiled code reads parameters without a function call or an attribute access."""
-        return self._is_large and not (_has_compiled or convert_frame.FRAME_COUNTER)
+        return self._references is not None and not (_has_compiled or convert_frame.FRAME_COUNTER)
 
     def defer_values(self) -> None:
         """Guard each parameter that the script can read in no other way, and wait for the rest."""
+        assert self._references
         _install_guards()
         with lookup_lock, torch.inference_mode(False):
-            self._is_deferring = True
-            self._names = {
-                id(parameter): name
-                for name, parameter in self._parameters.items()
-                if name not in (self._eager_names or ()) and _is_guardable(parameter)
-            }
-            deferred = set() if self.is_probing else set(self._names.values())
-            self._receive_values([name for name in self._parameters if name not in deferred])
-            for key, name in self._names.items():
-                self._parameters[name].__class__, _owners[key] = _PendingParameter, self
-        if len(deferred) < len(self._parameters):
+            # The guards come first, or another thread could take a reference after the count.
+            self._guard_parameters()
+            with torch._C.DisableTorchFunction():
+                exposed = self._references.find_exposed_names(self._parameters)
+            exposed |= self._parameters.keys() - self._names.values()
+            self._release_parameters([name for name in self._parameters if name in exposed])
+        if exposed:
             self._check_values()
+
+    def _guard_parameters(self) -> None:
+        for name, parameter in self._parameters.items():
+            if type(parameter) is nn.Parameter:
+                self._names[id(parameter)], _owners[id(parameter)] = name, self
+                parameter.__class__ = _PendingParameter
 
     def wait_for_parameter(self, parameter: Tensor) -> None:
         with lookup_lock:
@@ -108,34 +141,20 @@ class PendingParameters:
         if self.end_deferral():
             self._check_values()
 
-    def end_deferral(self, has_trained: bool = False) -> bool:
-        """Receive all values without `check_values`, and return whether any were guarded.
-
-        `has_trained` means that the script has computed a gradient since `defer_values`.
-        """
+    def end_deferral(self) -> bool:
+        """Receive all values without `check_values`, and return whether any were guarded."""
         with lookup_lock:
             if names := list(self._names.values()):
                 self._release_parameters(names)
-            if self._is_deferring and has_trained and self.is_probing:
-                self._eager_names = set(names)
-            self._is_deferring = False
         return bool(names)
 
     def _release_parameters(self, names: list[str]) -> bool:
-        has_pending_values = self.is_probing or self._receive_values(names)
+        has_pending_values = self._receive_values(names)
         for parameter in (self._parameters[name] for name in names):
-            parameter.__class__ = nn.Parameter
-            del self._names[id(parameter)], _owners[id(parameter)]
+            if id(parameter) in self._names:
+                parameter.__class__ = nn.Parameter
+                del self._names[id(parameter)], _owners[id(parameter)]
         return has_pending_values
-
-
-def _is_guardable(parameter: Tensor) -> bool:
-    """A TorchScript module or a live autograd graph is a further user of the tensor."""
-    if type(parameter) is not nn.Parameter or has_alias(parameter):
-        return False
-    # While the gradient's accumulator exists, it is one user, whichever graphs refer to it.
-    accumulators = [get_gradient_edge(parameter).node] if parameter.requires_grad else []
-    return parameter._use_count() <= 1 + len(accumulators)  # type: ignore[attr-defined]
 
 
 def _wait_for_value(parameter: Tensor) -> Tensor:
@@ -144,6 +163,12 @@ def _wait_for_value(parameter: Tensor) -> Tensor:
     else:  # Another thread has waited, or the script has called `type(parameter)(...)`.
         parameter.__class__ = nn.Parameter
     return parameter
+
+
+def _wait_for_values(items: Iterable[Any]) -> None:
+    if _owners and threading.get_ident() not in _zeroing_thread_ids:
+        for parameter in [item for item in items if type(item) is _PendingParameter]:
+            _wait_for_value(parameter)
 
 
 def _wait_for_all_values() -> None:
@@ -156,16 +181,46 @@ def _get_attribute(module: nn.Module, name: str) -> Any:
     return _wait_for_value(value) if type(value) is _PendingParameter else value
 
 
-def _generate_members(module: nn.Module, *args: Any, **kwargs: Any) -> Iterator[tuple[str, Any]]:
-    for name, value in _NAMED_MEMBERS(module, *args, **kwargs):
-        if _owners and (owner := _owners.get(id(value))) and not owner.is_probing:
-            owner.wait_for_parameter(value)
-        yield name, value
+class _GuardedRegistry:
+    """The descriptor of `Module._parameters`, through which `parameters()` and others read."""
+
+    def __get__(self, module: nn.Module | None, cls: type) -> Any:
+        if (registry := vars(module).get("_parameters") if module is not None else None) is None:
+            raise AttributeError("_parameters")
+        if isinstance(registry, dict):
+            _wait_for_values(registry.values())
+        return registry
+
+    def __set__(self, module: nn.Module, registry: Any) -> None:
+        vars(module)["_parameters"] = registry
+
+    def __delete__(self, module: nn.Module) -> None:
+        del vars(module)["_parameters"]
+
+
+def _exempt_from_waits(zero_grad: Callable[..., None]) -> Callable[..., None]:
+    @functools.wraps(zero_grad)
+    def call_without_waits(*args: Any, **kwargs: Any) -> None:
+        _zeroing_thread_ids.add(threading.get_ident())
+        try:
+            zero_grad(*args, **kwargs)
+        finally:
+            _zeroing_thread_ids.discard(threading.get_ident())
+
+    return call_without_waits
 
 
 def _install_guards() -> None:
-    if nn.Module.__getattr__ is not _get_attribute:
-        _set_module_methods(_get_attribute, _generate_members)
+    if not _replaced_attributes:
+        guards: dict[tuple[type, str], Any] = {
+            (nn.Module, "__getattr__"): _get_attribute,
+            (nn.Module, "_parameters"): _GuardedRegistry(),
+            (nn.Module, "zero_grad"): _exempt_from_waits(nn.Module.zero_grad),
+            (Optimizer, "zero_grad"): _exempt_from_waits(Optimizer.zero_grad),
+        }
+        for (cls, name), guard in guards.items():
+            _replaced_attributes[cls, name] = vars(cls).get(name)
+            setattr(cls, name, guard)
     if _remove_guards not in callback_handler.start_callbacks:  # A reset of Dynamo clears them.
         callback_handler.register_start_callback(_remove_guards)
     _register_fork_handler()
@@ -176,12 +231,12 @@ def _remove_guards(*_: object) -> None:
     global _has_compiled
     _has_compiled = True
     _wait_for_all_values()
-    _set_module_methods(_GET_ATTRIBUTE, _NAMED_MEMBERS)
-
-
-def _set_module_methods(get_attribute: Any, named_members: Any) -> None:
-    nn.Module.__getattr__ = get_attribute  # type: ignore[method-assign]
-    nn.Module._named_members = named_members  # type: ignore[method-assign]
+    while _replaced_attributes:
+        (cls, name), original = _replaced_attributes.popitem()
+        if original is None:
+            delattr(cls, name)
+        else:
+            setattr(cls, name, original)
 
 
 @functools.cache

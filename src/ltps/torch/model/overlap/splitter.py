@@ -15,8 +15,6 @@ from ltps.torch.model.remote_table import RemoteTable
 
 MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 9), (2, 14)
 """The split reads attributes of autograd nodes, which PyTorch does not promise to keep."""
-MIN_SLICE_VALUE_COUNT = 1 << 16
-"""Fewer values take less time to encode and sum than a push of their own."""
 _MAX_EVENT_STEP_COUNT = 32
 
 
@@ -31,7 +29,6 @@ class BackwardSplitter:
         self._tables = tables
         table_names = {table.name for table in tables}
         self._dense_parameters = [item for item, name in names.items() if name not in table_names]
-        self.is_enabled = True
         self._emit_event = emit_event
         self._next_hook_id = RemovableHandle.next_id
         self._event = OverlapMeasured(0, 0, 0.0, [])
@@ -42,14 +39,12 @@ class BackwardSplitter:
         self,
         loss: Tensor,
         push_rows: Callable[[], None],
-        push_weights: Callable[[list[Tensor]], bool],
         push_tiles: Callable[[list[WeightProduct]], None],
         is_clipped: bool,
     ) -> None:
         """Run `loss.backward()`. If it is split, call `push_rows` between the two parts.
 
-        `push_weights` gets weights whose gradient is final, while it returns True. With the bucket
-        exchange, `push_tiles` first takes the products that it can send out of their list.
+        `push_tiles` then takes the products that it sends out of their list.
         """
         plan = self._create_plan(loss, is_clipped)
         self._step_obstacles = plan.obstacles
@@ -62,12 +57,12 @@ class BackwardSplitter:
                 handle.remove()
         if plan.products and self._may_be_non_finite(plan.products):
             plan.obstacles.append("a weight's gradient may be non-finite")
-            _compute_products(plan.products, lambda _: False)
+            _compute_products(plan.products)
         elif plan.products:
             push_rows()
             start_time = time.monotonic()
             push_tiles(plan.products)
-            _compute_products(plan.products, push_weights)
+            _compute_products(plan.products)
             self._event.split_step_count += 1
             self._event.overlap_ms += 1000 * (time.monotonic() - start_time)
 
@@ -112,13 +107,6 @@ class BackwardSplitter:
         return plan_split(loss.grad_fn, self._names, row_value_count)
 
 
-def _compute_products(
-    products: list[WeightProduct], push_weights: Callable[[list[Tensor]], bool]
-) -> None:
-    """The largest come first, since the last push is the only one that no computation hides."""
-    weights, may_push = [], True
+def _compute_products(products: list[WeightProduct]) -> None:
     while products:  # Releases each product's operands before the next one.
-        weights.append(products[-1].weight)
         products.pop().backpropagate()
-        if products and may_push and sum(map(Tensor.numel, weights)) >= MIN_SLICE_VALUE_COUNT:
-            weights, may_push = [], push_weights(weights)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from torch import Tensor
 
+from ltps.exchange.worker.gradient import DenseViews
 from ltps.tensors.dense_tiles import list_dense_tiles
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Layout, Values
 from ltps.torch.model.overlap.products import WeightProduct
@@ -17,7 +18,7 @@ from ltps.torch.model.overlap.products import WeightProduct
 MIN_TILE_ROW_COUNT = 128
 """Of a weight. Each tile reads the layer's whole input, so a smaller one multiplies slowly."""
 
-PushViews = Callable[[list[tuple[int, Values]]], bool]
+PushViews = Callable[[DenseViews], bool]
 
 
 class TileSender:
