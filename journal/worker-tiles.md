@@ -2,7 +2,7 @@
 
 With whole-model barriers, a dense gradient leaves when the backward pass has ended, and the forward pass begins when
 the last value has returned. The links are idle for most of the computation, and the CPU for all of the exchange.
-Three changes remove that. All are active only with `LTPS_EXCHANGE=buckets`.
+Three changes remove that.
 
 ## What each gains
 
@@ -47,17 +47,24 @@ rows, and refuses later ones.
 | A `TorchFunctionMode` | Not built. It is local to a thread, taxes every operation, and shares a stack with the script's modes |
 | A proxy for each module's `_parameters` | Not built. The observation of the script's state would see it as a change |
 | Data that raises an error when it is read | The CPU build lacks `_set_storage_access_error_msg` |
-| Every reference that the script holds counts as an alias | Not built. `for p in model.parameters()` leaves `p` bound to the last parameter, which would end the overlap |
-| A class for pending parameters, and a wait in `Module.__getattr__` and `parameters()` (chosen) | It works in any thread, and costs nothing once a parameter is current |
+| The Python dispatch key, with `__torch_dispatch__` | Python cannot set it on an existing tensor, and a C++ extension reads `data_ptr` without it |
+| `mprotect` or `userfaultfd` | Not built. The reader may hold the GIL, which the thread that receives the values needs |
+| A class for pending parameters, and a wait in `Module.__getattr__` and `parameters()` | Wrong. `torch.tensor(p)` and C++ extensions ignore the class, so a saved `p` read the previous version |
+| The same, and a parameter with any other reference is awaited before the step (chosen) | It does not depend on what reads the memory |
 
-A parameter is awaited before the step if its storage has an alias, if C++ code such as a TorchScript module holds it, or if no
-guard saw its use in a first step with current values; `torch.func.grad` on a saved list is such a use. A compilation or a fork waits
-for everything, and a process that has compiled defers no more. Nor does a model whose parameters average under 8,192 values.
+The first version rejected counting references, since `for p in model.parameters()` leaves `p` bound to the last parameter, which ends
+the overlap. That costs 7% of a step, whereas the alternative was a wrong value.
 
-**One gap remains.** A script may keep a reference to a parameter that its forward pass uses normally, and give that to a function that
-ignores `__torch_function__`, such as `torch.tensor` or a C++ extension, before that pass. It then reads the previous version, or a mix.
+Before each step, `ReferenceCounter` compares each parameter with a new one: its Python, weak and C++ references, and those of its storage and
+of its module's `_parameters`. It subtracts the references from the Trainer's own objects. It finds those as a garbage collector would: a
+container is private once all its references come from private objects. An unknown holder only causes a wait. That count replaced a probing first step.
+What remains are the two containers that PyTorch owns, and both wait when they hand out a parameter: `Module._parameters` through a descriptor,
+and an optimizer's `"params"` as a subclass of `list`. `zero_grad` is exempt, so it no longer ends the overlap.
 
-A call of `model.parameters()` or `model.zero_grad()` before the forward pass waits for everything, and so loses the gain.
+The review found a second stale read: a storage object saved before the Trainer did not count as an alias, and kept the initial values for the whole job.
+
+A compilation or a fork waits for everything, and a process that has compiled defers no more. Nor does a model whose parameters average under 8,192 values.
+No count sees an address that was saved as an integer. `vars(module)`, `gc` and an autograd node's `variable` reach a parameter with only its class as a guard.
 
 The padding slept in a forward pre-hook, which would have hidden the wait for that layer's own weight. It now sleeps after the
 layer, and once per tile in proportion to its size. The total is unchanged.

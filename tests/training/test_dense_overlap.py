@@ -314,6 +314,18 @@ def test_saved_reference_makes_the_step_wait(kind, is_saved_late):
     assert kind == "torchscript" or calls.index("batch") < calls.index("4.weight")
 
 
+def test_state_dict_hook_sees_no_pending_value():
+    values = []
+
+    def register_hook(model):
+        model.register_state_dict_post_hook(
+            lambda _, entries, *arguments: values.append(read_natively(entries["2.weight"]))
+        )
+
+    train_with_trainer(SgdClient(), run_plain_step, register_hook)
+    assert len(values) > STEP_COUNT and torch.cat(values).isfinite().all()
+
+
 def test_storage_from_before_the_trainer_stays_current():
     client, model = SgdClient(), build_model()
     storage = model[2].weight.untyped_storage()

@@ -14,6 +14,7 @@ from ltps.checkpoint.parts import list_changed_buffers
 from ltps.exchange.assignment import WorkerState
 from ltps.tensors.model import ModelSpec, get_plain_name
 from ltps.torch.model.non_persistent_buffers import NonPersistentBuffers
+from ltps.torch.model.overlap.pending import get_state_entries
 from ltps.torch.model.schedule import Schedule
 from ltps.torch.restore.serialization import (
     decode_value,
@@ -117,7 +118,7 @@ class LocalState:
         values = self._get_user_values()
         if not isinstance(self._user_state, Stateful):
             values = [values.get(name) for name in self._list_object_names()]
-        leaves = tree_leaves((list(self.model.state_dict(keep_vars=True).values()), values))
+        leaves = tree_leaves((list(get_state_entries(self.model).values()), values))
         tensors = (item for item in leaves if type(item) in (Tensor, nn.Parameter))
         return {item.untyped_storage().data_ptr() for item in tensors if not item.is_sparse} - {0}
 
@@ -312,7 +313,7 @@ class LocalState:
         return names + self._list_missing_objects()
 
     def _get_buffers(self) -> dict[str, Tensor]:
-        entries = self.model.state_dict(keep_vars=True)
+        entries = get_state_entries(self.model)
         buffers = {
             name: value
             for name, value in entries.items()

@@ -4,10 +4,11 @@ A parameter is pending only while the script has no reference to it, and it wait
 an optimizer hands one out. It also has a class of its own, for code that copies a module's state.
 """
 
+import contextlib
 import functools
 import os
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -27,8 +28,8 @@ _GET_ATTRIBUTE = nn.Module.__getattr__
 
 _owners: dict[int, "PendingParameters"] = {}
 """By the id of each pending parameter."""
-_zeroing_thread_ids: set[int] = set()
-"""Of the threads in `zero_grad`, which neither reads nor keeps a parameter."""
+_exempt_thread_ids: set[int] = set()
+"""Of the threads in a function, such as `zero_grad`, that neither reads nor keeps a parameter."""
 _replaced_attributes: dict[tuple[type, str], Any] = {}
 _has_compiled = False
 
@@ -166,7 +167,7 @@ def _wait_for_value(parameter: Tensor) -> Tensor:
 
 
 def _wait_for_values(items: Iterable[Any]) -> None:
-    if _owners and threading.get_ident() not in _zeroing_thread_ids:
+    if _owners and threading.get_ident() not in _exempt_thread_ids:
         for parameter in [item for item in items if type(item) is _PendingParameter]:
             _wait_for_value(parameter)
 
@@ -198,16 +199,27 @@ class _GuardedRegistry:
         del vars(module)["_parameters"]
 
 
-def _exempt_from_waits(zero_grad: Callable[..., None]) -> Callable[..., None]:
-    @functools.wraps(zero_grad)
-    def call_without_waits(*args: Any, **kwargs: Any) -> None:
-        _zeroing_thread_ids.add(threading.get_ident())
-        try:
-            zero_grad(*args, **kwargs)
-        finally:
-            _zeroing_thread_ids.discard(threading.get_ident())
+@contextlib.contextmanager
+def _skip_waits() -> Iterator[None]:
+    _exempt_thread_ids.add(threading.get_ident())
+    try:
+        yield
+    finally:
+        _exempt_thread_ids.discard(threading.get_ident())
 
-    return call_without_waits
+
+def get_state_entries(model: nn.Module) -> dict[str, Any]:
+    """Return `model.state_dict(keep_vars=True)`, for a caller that reads no parameter."""
+    is_exempt = _owners and not any(map(_has_custom_state_dict, model.modules()))
+    with _skip_waits() if is_exempt else contextlib.nullcontext():
+        return model.state_dict(keep_vars=True)
+
+
+def _has_custom_state_dict(module: nn.Module) -> bool:
+    methods = module.state_dict, module._save_to_state_dict, module.get_extra_state
+    functions = *methods, *module._state_dict_pre_hooks.values(), *module._state_dict_hooks.values()
+    packages = (str(getattr(item, "__module__", "")) for item in functions)
+    return not all(package.startswith(("torch.nn.", "ltps.")) for package in packages)
 
 
 def _install_guards() -> None:
@@ -215,8 +227,8 @@ def _install_guards() -> None:
         guards: dict[tuple[type, str], Any] = {
             (nn.Module, "__getattr__"): _get_attribute,
             (nn.Module, "_parameters"): _GuardedRegistry(),
-            (nn.Module, "zero_grad"): _exempt_from_waits(nn.Module.zero_grad),
-            (Optimizer, "zero_grad"): _exempt_from_waits(Optimizer.zero_grad),
+            (nn.Module, "zero_grad"): _skip_waits()(nn.Module.zero_grad),
+            (Optimizer, "zero_grad"): _skip_waits()(Optimizer.zero_grad),
         }
         for (cls, name), guard in guards.items():
             _replaced_attributes[cls, name] = vars(cls).get(name)

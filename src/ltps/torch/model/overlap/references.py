@@ -31,14 +31,19 @@ class ReferenceCounter:
         self._call_count = 0
 
     def find_exposed_names(self, parameters: Mapping[str, Tensor]) -> set[str]:
-        """Return those of `parameters` that have any other reference, or whose storage has one."""
+        """Return those of `parameters` that have any other reference, or whose storage has one.
+
+        The mapping itself is private.
+        """
         self._call_count += 1
         names = self._compare_counts(parameters)
         # A holder that is not yet known makes a parameter look exposed, which is safe.
         if names and self._call_count.bit_count() == 1:
             ids = {*map(id, parameters.values()), *map(id, self._registries)}
-            self._holders = []
-            self._holders = _find_holders(self._owner, ids)
+            self._holders.clear()  # Its references would count as the script's.
+            self._holders = [
+                item for item in _find_holders(self._owner, ids) if item is not parameters
+            ]
             names = self._compare_counts(parameters)
         return names
 
@@ -48,7 +53,8 @@ class ReferenceCounter:
         registries = [*self._registries, vars(blank_module := nn.Module())["_parameters"]]
         blank_module.weight, blank_module.bias = blank.values()
         tensors = [*parameters.values(), *blank.values()]
-        holders = [*self._holders, *self._guarded_lists, *registries, self._registries, blank]
+        holders = [*self._holders, *self._guarded_lists, *registries]
+        holders += parameters, self._registries, blank
         # While a gradient's accumulator exists, it is one user, whichever graphs refer to it.
         accumulators = [get_gradient_edge(item).node for item in tensors if item.requires_grad]
         known_counts = Counter(map(id, gc.get_referents(*holders)))
