@@ -50,8 +50,9 @@ class CostMeter:
             (SimulatedProcess, "_run_iteration", self._run_iteration),
             (SimulatedProcess, "handle_payload", self._count_payload),
             (SimulatedProcess, "emit", self._exclude_time),
-            (Oracle, "observe_process", lambda *_: None),  # It reads every shard after each poll.
         ]
+        # The oracle calls the exchange too, and reads every shard after each poll.
+        wrappers += [(Oracle, name, lambda *_: None) for name in vars(Oracle) if "observe_" in name]
         for node_type in (ServerNode, RelayNode):
             for name in ("handle_message", "handle_payload", "poll"):
                 wrappers.append((node_type, name, self._add_time))
