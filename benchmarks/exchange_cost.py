@@ -23,6 +23,7 @@ from ltps.server.node import ServerNode
 from ltps.simulation import Scenario, Simulation, WorkloadOptions, create_config
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.process import SimulatedProcess
+from ltps.simulation.training_script import TrainingScript
 
 ROLES = ("worker", "relay", "server")
 QUANTITIES = ("received kB", "payloads", "calls", "CPU ms")
@@ -53,6 +54,7 @@ class CostMeter:
         ]
         # The oracle calls the exchange too, and reads every shard after each poll.
         wrappers += [(Oracle, name, lambda *_: None) for name in vars(Oracle) if "observe_" in name]
+        wrappers.append((TrainingScript, "_check_dense_rows", lambda *_: None))
         for node_type in (ServerNode, RelayNode):
             for name in ("handle_message", "handle_payload", "poll"):
                 wrappers.append((node_type, name, self._add_time))

@@ -1,23 +1,42 @@
-"""The benchmark drives the exchange's internal interfaces, so a change of them can break it."""
+"""Limits on what a step costs each role. The simulator makes the counts reproducible."""
 
-import re
-import subprocess
-import sys
-from pathlib import Path
+import functools
 
 import pytest
 
+from benchmarks.exchange_cost import measure_costs
 
-def test_benchmark_completes_a_step_and_counts_its_bytes():
-    command = [sys.executable, "-m", "benchmarks.exchange_cost", "--split", "--step-count=1"]
-    command += ["--host-count=1", "--shard-count=3"]
-    result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    assert float(re.search(r"exchange time: (\S+) ms", result.stdout)[1]) > 3  # One round trip.
+LIMITS = {
+    ("worker", "received kB"): 420,
+    ("worker", "payloads"): 5,
+    ("worker", "calls"): 1000,
+    ("relay", "received kB"): 1400,
+    ("relay", "payloads"): 15,
+    ("relay", "calls"): 2400,
+    ("server", "received kB"): 1300,
+    ("server", "payloads"): 25,
+    ("server", "calls"): 8000,
+}
+DENSE_KILOBYTES = 1024 * 64 * 4 / 1000
 
-    def get_megabytes(direction):
-        values = re.findall(rf"(relay|server) +\w+ MB {direction} +(\S+)", result.stdout)
-        return sum(float(value) * (3 if role == "server" else 1) for role, value in values)
+get_costs = functools.cache(functools.partial(measure_costs, step_count=4))
 
-    assert get_megabytes("sent") > 2  # The tower's million parameters in 16 bits.
-    assert get_megabytes("sent") == pytest.approx(get_megabytes("received"), abs=0.1)
+
+def test_bytes_and_calls_per_step_are_within_their_limits():
+    costs = get_costs(3, 3)
+    assert {key: costs[key] for key, limit in LIMITS.items() if costs[key] > limit} == {}
+    assert all(costs[key] > limit / 2 for key, limit in LIMITS.items())
+    assert costs["worker", "received kB"] > DENSE_KILOBYTES
+
+
+def test_costs_hardly_depend_on_the_shards_per_server():
+    for key in LIMITS:
+        tolerance = 0.15 if key == ("server", "calls") else 0.02
+        assert get_costs(96, 3)[key] == pytest.approx(get_costs(3, 3)[key], tolerance), key
+
+
+def test_more_servers_divide_the_bytes_and_add_no_calls_to_a_server():
+    costs, expected = get_costs(12, 12), get_costs(3, 3)
+    assert costs["server", "received kB"] < 1.05 * expected["server", "received kB"] / 4
+    assert costs["server", "calls"] < 1.15 * expected["server", "calls"]
+    assert costs["relay", "payloads"] <= 4 * expected["relay", "payloads"]

@@ -60,6 +60,30 @@ def test_bandwidth_that_no_server_has_is_an_error(jobs):
     assert "error   required bandwidth per server" in output
 
 
+TABLE_SCRIPT = """import torch, ltps.torch
+model = torch.nn.Sequential(torch.nn.Embedding(60_000, 64, sparse=True), torch.nn.Linear(64, 1000))
+with ltps.torch.Trainer(model, [torch.optim.SGD(model.parameters(), 0.1)]) as trainer:
+    for ids in trainer.iterate_batches(lambda partition, _: 1000 * partition + torch.arange(1000)):
+        trainer.minimize_loss(model(ids).mean())
+"""
+
+
+def test_traffic_estimate_counts_dense_and_table_rows(jobs):
+    settings = {"cluster.worker_count": 6, "cluster.shard_count": 6, "cluster.server_count": 3}
+    settings |= {"cluster.sites": ["a", "b", "c"], "job.step_count": 4}
+    output = run_ltps("doctor", jobs.write_job(TABLE_SCRIPT, settings)).stdout
+    sizes = re.findall(r"bandwidth per ([a-z ]+):.*\((\S+) MB per step", output)
+    dense_mb, rows_mb = 1016 * 256e-6, 1000 * (256 + 3) * 1e-6
+    site_mb = dense_mb + 2 * rows_mb
+    expected = {
+        "worker": dense_mb + rows_mb,
+        "server": (6 * (dense_mb + rows_mb) + 4 * site_mb) / 3,
+        "site link": 2 * site_mb / 3,
+    }
+    assert {name: float(size) for name, size in sizes} == pytest.approx(expected, 0.01)
+    assert "learned homes: 67% of a site link's traffic" in output
+
+
 @pytest.mark.parametrize(
     ("p99_ms", "max_ms", "expected"),
     [(0.1, 0.2, ["1"]), (60, 69, ["99"]), (400, 455, ["650"]), (100, 3600, ["5200", "150"])],

@@ -156,6 +156,13 @@ def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Find
                 f"(the limit of {source}), that"
             )
             yield _check_transfer_time(message, size / bytes_per_s, config, estimate)
+    if estimate.movable_link_bytes:
+        fraction = estimate.movable_link_bytes / estimate.site_link_bytes
+        message = (
+            f"learned homes: {fraction:.0%} of a site link's traffic is table rows; each of them "
+            "stops crossing the links once it has moved to the only site that uses it"
+        )
+        yield Finding("ok", message)
 
 
 def check_deadline(

@@ -30,7 +30,6 @@ MIN_STEP_COUNT = 4
 SAMPLED_STEP_COUNT = 100
 """Enough to show the spread of the durations, unless they exceed MAX_DURATION_S."""
 MAX_DURATION_S = 10.0
-ROW_ID_BYTES = 3
 
 
 @dataclass(frozen=True)
@@ -43,6 +42,9 @@ class TrafficEstimate:
     worker_bytes: float
     server_bytes: float
     site_link_bytes: float
+    """With hashed homes, as in a job's first steps or if all sites use the same rows."""
+    movable_link_bytes: float
+    """The part of `site_link_bytes` that learned homes can avoid."""
     overlap: OverlapSummary
 
 
@@ -73,6 +75,8 @@ class _DryRunClient(WorkerClient):
         self.worker_bytes: list[int] = []
         self.union_bytes: list[int] = []
         """The size of the sum of the first n gradients."""
+        self.movable_bytes: list[int] = []
+        """The part of `union_bytes` that is in movable tables."""
         self._union_rows: defaultdict[int, Ids] = defaultdict(lambda: np.empty(0, np.int64))
 
     def wait_for_identity(self) -> Peer:
@@ -162,6 +166,8 @@ class _DryRunClient(WorkerClient):
             self._union_rows[segment] = np.union1d(self._union_rows[segment], ids)
         self.worker_bytes.append(self._count_bytes(rows))
         self.union_bytes.append(self._count_bytes(self._union_rows))
+        movable_rows = {key: self._union_rows[key] for key in self._layout.movable_segments}
+        self.movable_bytes.append(self._count_bytes(movable_rows))
         self._start_time = self._read_clock()
         return True
 
@@ -174,7 +180,9 @@ class _DryRunClient(WorkerClient):
             row_size = segment.blocks_per_row * get_encoded_size.py_func(
                 encoding, segment.block_width
             )
-            size += len(ids) * (row_size + (index != DENSE_SEGMENT) * ROW_ID_BYTES)
+            if index != DENSE_SEGMENT:  # A request has the row's segment and id.
+                row_size += 1 + np.min_scalar_type(ids.view(np.uint64).max(initial=0)).itemsize
+            size += len(ids) * row_size
         return size
 
     def submit_state(self, state: WorkerState) -> None:
@@ -199,19 +207,23 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
     cluster, site_count = config.cluster, len(config.cluster.sites)
     worker_bytes = statistics.mean(client.worker_bytes)
     site_bytes = worker_bytes * client.site_worker_count
-    server_bytes = worker_bytes * cluster.worker_count / cluster.shard_count
+    movable_bytes: float = client.movable_bytes[0] * client.site_worker_count
+    # An upper bound: a relay sums the gradients of its host's workers.
+    total_server_bytes = worker_bytes * cluster.worker_count
     if config.sync.aggregation:
         site_bytes = _extrapolate_union(client.union_bytes, client.site_worker_count)
-        server_bytes += 2 * site_bytes * (site_count - 1) / cluster.shard_count
-    # A link carries its source's gradients for the destination's shards, and the parameters of
-    # the source's shards.
-    link_bytes = 2 * site_bytes / site_count if site_count > 1 else 0
+        movable_bytes = _extrapolate_union(client.movable_bytes, client.site_worker_count)
+        total_server_bytes += 2 * site_bytes * (site_count - 1)
+    # A link carries its source's gradients of the rows whose home is the destination, and the
+    # values of the rows whose home is the source.
+    link_fraction = 2 / site_count if site_count > 1 else 0
     return TrafficEstimate(
         statistics.median(client.durations),
         client.durations[1:] or client.durations,
         worker_bytes,
-        server_bytes,
-        link_bytes,
+        total_server_bytes / min(cluster.shard_count, cluster.get_server_count()),
+        link_fraction * site_bytes,
+        link_fraction * min(movable_bytes, site_bytes),
         client.sink.overlap,
     )
 

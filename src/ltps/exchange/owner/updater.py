@@ -7,7 +7,7 @@ import numpy as np
 
 from ltps.exchange.compact.row_precision import RowPrecision
 from ltps.exchange.context import Context
-from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows, split_by_label
+from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows
 from ltps.logs.exchange_events import GradientDiscarded
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
@@ -58,30 +58,49 @@ class Updater:
 
     def split_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[int, int, Ids]]:
         """Yield each shard and segment that has one of `positions`, with its positions."""
-        parts: Iterable[tuple[int, Ids]] = [(next(iter(self._states)), positions)]
-        if len(self._states) > 1:
-            keys = plan.groups[positions], plan.ids[positions]
-            shards = self._context.directory.locate_shards(*keys, self.home_step)
-            parts = split_by_label(positions, shards)
-        for shard, shard_positions in parts:
-            for segment, part in plan.split_segments(shard_positions):
-                yield shard, segment, part
+        for segment, part, windows in self._sort_rows(plan, positions):
+            for shard, window in windows:
+                yield shard, segment, part[window]
+
+    def _sort_rows(
+        self, plan: Plan, positions: Ids
+    ) -> Iterator[tuple[int, Ids, list[tuple[int, slice]]]]:
+        """Yield each segment with its `positions` sorted by shard, and each shard's slice of them.
+
+        So only the access to its state costs time per shard.
+        """
+        for segment, part in plan.split_segments(positions):
+            if len(self._states) == 1:
+                yield segment, part, [(next(iter(self._states)), slice(None))]
+                continue
+            keys = plan.groups[part], plan.ids[part]
+            labels = self._context.directory.locate_shards(*keys, self.home_step)
+            counts = np.bincount(labels)
+            shards = counts.nonzero()[0]
+            stops = counts[shards].cumsum().tolist()
+            windows = list(zip(shards.tolist(), map(slice, [0, *stops], stops), strict=True))
+            yield segment, part[labels.astype(np.uint16).argsort(kind="stable")], windows
 
     def read_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[Ids, Values]]:
         """Yield parts of `positions`, each with the matrix of its current values."""
-        for shard, segment, part in self.split_rows(plan, positions):
-            yield part, self._states[shard].read_rows(segment, plan.ids[part])
+        for segment, part, windows in self._sort_rows(plan, positions):
+            ids = plan.ids[part]
+            values = [self._states[i].read_rows(segment, ids[window]) for i, window in windows]
+            yield part, values[0] if len(values) == 1 else np.concatenate(values)
 
     def average_rows(self, step: int, rows: Rows, positions: Ids, is_clipped: bool) -> list[Update]:
         """Omit the rows that are not finite, and log them."""
         updates, divisor = [], np.float32(self._context.config.cluster.worker_count)
-        for shard, segment, part in self.split_rows(rows.plan, positions):
+        for segment, part, windows in self._sort_rows(rows.plan, positions):
             ids, gradient = rows.plan.ids[part], rows.gather_rows(part).reshape(len(part), -1)
             gradient /= divisor
-            if not (is_finite := find_finite_rows(gradient, is_clipped)).all():
-                self._log_discarded_rows(step, shard, segment, ids[~is_finite])
-                ids, gradient = ids[is_finite], gradient[is_finite]
-            updates.append(Update(shard, segment, ids, gradient))
+            is_all_finite = (is_finite := find_finite_rows(gradient, is_clipped)).all()
+            for shard, window in windows:
+                update = Update(shard, segment, ids[window], gradient[window])
+                if not (is_all_finite or (is_kept := is_finite[window]).all()):
+                    self._log_discarded_rows(step, shard, segment, update.ids[~is_kept])
+                    update.ids, update.gradient = update.ids[is_kept], update.gradient[is_kept]
+                updates.append(update)
         return updates
 
     def _log_discarded_rows(self, step: int, shard: int, segment: int, ids: Ids) -> None:
