@@ -21,7 +21,7 @@ import numpy as np
 from benchmarks.testbed import Testbed
 from benchmarks.transport.processes import enter_namespace
 from benchmarks.transport.traffic import create_config
-from ltps.flow import flow_socket, wire  # noqa: F401  Loads the kernels before the fork.
+from ltps.link.protocol import flow_socket, wire  # noqa: F401  Loads the kernels before the fork.
 from ltps.launcher.connection import NullSink
 from ltps.launcher.runtime import configure_allocator
 from ltps.link.interfaces import Peer

@@ -12,7 +12,7 @@ from benchmarks.testbed import Testbed
 from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode
 from ltps.config.schema import JobConfig
 from ltps.link.interfaces import Node, Peer, Role
-from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
+from ltps.link.transport.udp_endpoint import DEFAULT_BUFFER_SIZE
 from ltps.link.transport.event_loop import EventLoop
 
 STOCK_BUFFER_SIZE = 212992

@@ -34,7 +34,7 @@ from benchmarks.transport.traffic import (
     summarize_rounds,
 )
 from ltps.link.interfaces import Priority
-from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
+from ltps.link.transport.udp_endpoint import DEFAULT_BUFFER_SIZE
 
 Figures = dict[str, float]
 

@@ -11,8 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ltps.config.schema import ClusterSection, JobConfig, JobSection, TransportSection
-from ltps.link.burst import BASE_MTU, PACKET_OVERHEAD
-from ltps.link.frames import TRAILER_SIZE
+from ltps.link.protocol.wire import BASE_MTU, PACKET_OVERHEAD
 from ltps.link.interfaces import ChunkBatch, Message, Network, Peer, PeerId, Priority
 from ltps.logs.base import Event
 from ltps.logs.link_events import TransportCounters

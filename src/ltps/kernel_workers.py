@@ -25,7 +25,6 @@ from ltps.cgroups import read_core_limit
 DIRECTORY_VARIABLE = "LTPS_KERNEL_WORKER_DIRECTORY"
 """Set in a worker: its claims, locks and temporary cache."""
 KERNEL_MODULES = (
-    "ltps.flow.flow_socket",
     "ltps.link.transport.event_loop",
     "ltps.launcher.connection",
     "ltps.launcher.host",

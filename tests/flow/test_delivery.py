@@ -5,7 +5,7 @@ import weakref
 import numpy as np
 import pytest
 
-from ltps.flow import wire
+from ltps.link.protocol import wire
 from ltps.logs.link_events import PeerResponsive, PeerUnresponsive
 from tests.flow.virtual_network import VirtualNetwork, create_payload
 

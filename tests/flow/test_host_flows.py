@@ -11,11 +11,11 @@ import numpy as np
 import pytest
 
 from ltps.exchange.wire.messages import Bundle
-from ltps.flow.host_flows import HostFlows
-from ltps.flow.payload_arena import IDLE_TIMEOUT_S, PayloadArena
+from ltps.link.transport.host_flows import HostFlows
+from ltps.link.transport.payload_arena import IDLE_TIMEOUT_S, PayloadArena
 from ltps.flow.payload_channel import PayloadChannel
 from ltps.link.transport.host_network import HostNetwork, create_listener
-from ltps.link.transport.io_thread import EventCounter
+from ltps.link.transport.event_counter import EventCounter
 
 
 class LocalProcess:

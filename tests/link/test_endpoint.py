@@ -9,8 +9,7 @@ from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from benchmarks.transport.traffic import create_config
-from ltps.link.burst import PACKET_OVERHEAD
-from ltps.link.frames import TRAILER_SIZE
+from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.link.interfaces import Peer, Priority
 from ltps.link.message_codec import MAX_MESSAGE_SIZE
 from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.transport.traffic import create_config
-from ltps.link.burst import Kind
+from ltps.link.protocol.wire import Kind
 from ltps.link.interfaces import Priority
 from ltps.link.symbols import INITIAL_ROW_COUNT
 from tests.link.support import NumberedMessage, create_chunks, list_chunks

@@ -7,7 +7,7 @@ import msgspec
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, Kind
+from ltps.link.protocol.wire import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, Kind
 from ltps.link.frames import (
     MAX_SITE_PACKET_COUNT,
     SEGMENT_OVERHEAD,

@@ -7,8 +7,7 @@ import pytest
 
 from benchmarks import testbed
 from benchmarks.transport.traffic import create_config as create_link_config
-from ltps.link.burst import PACKET_OVERHEAD
-from ltps.link.frames import TRAILER_SIZE
+from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.link.interfaces import Priority
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, create_config, run_scenario
@@ -33,7 +32,7 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=1.0)) as t
 
 
 def get_mtu(process):
-    return process.endpoint.get_chunk_size() + TRAILER_SIZE + PACKET_OVERHEAD
+    return process.endpoint.get_chunk_size() + PACKET_OVERHEAD
 
 
 def probe_path(network, prober, peer):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode, create_config
 from ltps.config.schema import JobConfig
-from ltps.link.burst import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, count_units
+from ltps.link.protocol.wire import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, count_units
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Peer
 from ltps.simulation.scheduler import Scheduler

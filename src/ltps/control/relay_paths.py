@@ -25,7 +25,6 @@ class ProbingRelayNode:
     def __init__(self, node_context: NodeContext, address: Address) -> None:
         self._relay = RelayNode(node_context, address)
         self.add_worker, self.remove_worker = self._relay.add_worker, self._relay.remove_worker
-        self.handle_chunks = self._relay.handle_chunks
         if isinstance(self._relay, RelayNode):
             self.handle_payload = self._relay.handle_payload
         self._network = node_context.network

@@ -15,7 +15,7 @@ from ltps.control.probing import get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
 from ltps.control.run_identity import HostRun, RunIdentity
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
-from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId, Role
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 from ltps.logs.control_events import LeaderRegained
 
 MAX_FENCED_COUNT = 4096
@@ -90,9 +90,6 @@ class SessionNode:
             self._handle_session_message(message)
         else:
             self._handle_peer_message(source, message)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        """The control plane uses no chunks."""
 
     def poll(self, now: float) -> float:
         self._clock.advance(now)

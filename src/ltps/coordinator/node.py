@@ -12,7 +12,7 @@ from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.metadata import MetadataStore
 from ltps.coordinator.run_request import RunRequest
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
-from ltps.link.interfaces import ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 
 _MIN_UPDATE_INTERVAL_S = 0.002
 _UPDATE_INTERVAL_PER_MEMBER_S = 25e-6
@@ -100,9 +100,6 @@ class Coordinator:
                 leader_monotonic=now,
             )
             self._context.network.send_unreliable(source, reply)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        """The coordinator is not on the step path."""
 
     def poll(self, now: float) -> float:
         leadership, timer = self._leadership, math.inf

@@ -35,8 +35,7 @@ from ltps.coordinator.replicas import (
 from ltps.coordinator.warm_start import WarmStartSelection
 from ltps.exchange.assignment import ExitCode
 from ltps.exchange.routing import Routing
-from ltps.link.burst import PACKET_OVERHEAD
-from ltps.link.frames import TRAILER_SIZE
+from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.logs.control_events import GenerationStarted
 from ltps.logs.table_events import ModelNotice
 from ltps.tensors.layout import Layout
@@ -287,7 +286,7 @@ class RecoveryAttempt:
                 restored_generation=base.generation if base else None,
                 reason=self._reason,
                 shard_servers=[peer.index for peer in placement.shard_servers],
-                mtu=placement.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD,
+                mtu=placement.chunk_size + PACKET_OVERHEAD,
             )
         )
         if warning := self._store_check.warning:

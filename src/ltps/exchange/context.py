@@ -17,9 +17,8 @@ from ltps.exchange.topology import Topology
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
 from ltps.flow.interfaces import PRIORITY_COUNT, Payload
-from ltps.link.burst import PACKET_OVERHEAD
-from ltps.link.frames import TRAILER_SIZE
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
+from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.tensors.layout import Ids, Layout
 
 Content = tuple[Rows, Ids] | EncodedRows | None
@@ -73,7 +72,7 @@ class Context:
         self.stop_step: float = math.inf
         """Of a server's routing, once it knows the next one."""
         self.directory = self._create_directory()
-        self.flows.set_mtu(assignment.chunk_size + TRAILER_SIZE + PACKET_OVERHEAD)
+        self.flows.set_mtu(assignment.chunk_size + PACKET_OVERHEAD)
         self.is_compact = self.config.transport.encoding == "compact"
         self.step_s = math.inf
         """The duration of a recent step."""
@@ -110,11 +109,10 @@ class Context:
     def add_peer(self, peer: Peer) -> None:
         if peer.peer_id != self.identity.peer_id:
             self.network.add_peer(peer)
-            self.flows.add_peer(peer)
+            self.flows.accept_payloads(peer.peer_id)
 
     def remove_peer(self, peer_id: PeerId) -> None:
         self.network.remove_peer(peer_id)
-        self.flows.remove_peer(peer_id)
 
     def send_message(self, peer_id: PeerId, message: Message) -> None:
         if peer_id == self.identity.peer_id:

@@ -13,7 +13,7 @@ from ltps.exchange.hop.inbox import HyperparameterMismatchError
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.messages import AssignmentRelayed, ClientState, HopState
 from ltps.flow.interfaces import ChunkCounts, Payload
-from ltps.link.interfaces import Address, ChunkBatch, Message, NodeContext, Peer, PeerId
+from ltps.link.interfaces import Address, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout
 
@@ -136,9 +136,6 @@ class RelayNode:
             if evicted_ids := set(message.evicted_ids) - self._evicted_ids:
                 self._evict_workers(forwarder, evicted_ids)
                 self._exit_without_workers(self._connected_ids)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        pass
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 if TYPE_CHECKING:
-    from ltps.link.interfaces import Peer, PeerId
+    from ltps.link.interfaces import PeerId
 
 Payload = NDArray[np.uint8]
 """Contiguous and aligned to 16 bytes. It stays valid while it or a view is referenced."""
@@ -38,11 +38,8 @@ class Flows(Protocol):
     def set_mtu(self, mtu: int) -> None:
         """Set the largest IP packet, at first 1,500 bytes. Payloads with larger ones restart."""
 
-    def add_peer(self, peer: "Peer") -> None:
-        """Exchange payloads with `peer`. Idempotent. Until then, its payloads are not accepted."""
-
-    def remove_peer(self, peer_id: "PeerId") -> None:
-        """Permanently drop all traffic from and to a dead incarnation, and free its state."""
+    def accept_payloads(self, peer_id: "PeerId") -> None:
+        """Deliver the payloads of a peer of the `Network`, which are held until then."""
 
     def allocate_payload(self, peer_id: "PeerId", size: int) -> Payload:
         """Return uninitialized memory for `send_payload` to `peer_id`. Safe on any thread."""

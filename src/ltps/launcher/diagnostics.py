@@ -26,10 +26,10 @@ from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
 from ltps.launcher.traffic_estimate import TrafficEstimate
 from ltps.link.interfaces import Address
+from ltps.link.native import encrypt_and_verify
 from ltps.link.transport import socket_abi
-from ltps.link.transport.cipher import encrypt_datagram
-from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE
 from ltps.link.transport.event_loop import EventLoop
+from ltps.link.transport.udp_endpoint import DEFAULT_BUFFER_SIZE
 from ltps.logs.event_log import list_logs
 from ltps.tensors.memory_limit import read_memory_limit
 
@@ -69,11 +69,11 @@ def _check_resources() -> Iterator[Finding]:
 
 def measure_encryption_time() -> float:
     """Return the seconds that encrypting one full datagram takes."""
-    datagram, key = np.zeros(DATAGRAM_BYTES, np.uint8), np.zeros(16, np.uint8)
-    encrypt = functools.partial(
-        encrypt_datagram, datagram.ctypes.data, DATAGRAM_BYTES, key.ctypes.data
+    key, message, output = (
+        np.zeros(size, np.uint8) for size in (16, DATAGRAM_BYTES, DATAGRAM_BYTES + 32)
     )
-    return min(timeit.repeat(encrypt, number=20, repeat=50)) / 20
+    encrypt = functools.partial(encrypt_and_verify, key, key, message, output)
+    return min(timeit.repeat(encrypt, number=20, repeat=50)) / 20 / 3  # It also decrypts twice.
 
 
 def _check_encryption() -> Finding:

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import functools
 import os
 import socket
 import time
@@ -10,16 +9,13 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import cast
 
-import ltps.flow.flow_socket  # noqa: F401  Loads its kernels once, before the fork.
 from ltps.exchange.assignment import Outcome
-from ltps.flow.host_flows import HostFlows
 from ltps.flow.interfaces import (
     ChunkCounts,
+    Flows,
     Payload,
     PayloadHandler,
 )
-from ltps.flow.payload_arena import PayloadArena
-from ltps.flow.payload_channel import PayloadChannel
 from ltps.launcher.launch import Launch
 from ltps.launcher.process_messages import (
     FirstStepReached,
@@ -29,8 +25,9 @@ from ltps.launcher.process_messages import (
     LoopStarted,
     ProcessSpec,
 )
-from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId
+from ltps.link.interfaces import Message, Network, Node, Peer, PeerId
 from ltps.link.transport.host_network import HostNetwork
+from ltps.link.transport.payload_arena import PayloadArena
 from ltps.logs.base import Event
 from ltps.logs.control_events import ProcessStarted
 from ltps.logs.event_log import EventWriter
@@ -103,7 +100,7 @@ class NodeProcess:
             previous_index=_read_previous_index(_get_index_path(launch, spec)),
         )
         if spec.role != "coordinator":
-            self.context = dataclasses.replace(self.context, flows=self.loop.open_flows(spec.site))
+            self.context = dataclasses.replace(self.context, flows=self.loop.network)
         self.host_network: HostNetwork | None = None
         self._arena: PayloadArena | None = None
         if listener := launch.get_relay_listener(spec):
@@ -111,20 +108,14 @@ class NodeProcess:
         launch.reports.send_report(LoopStarted(spec.name, self.loop.network.peer_id, os.getpid()))
 
     def _open_host_network(self, listener: socket.socket, spec: ProcessSpec, secret: bytes) -> None:
-        relay, flows = None, self.context.flows
-        if flows:
-            arena = self._arena = PayloadArena()
-            open_channel = functools.partial(PayloadChannel, arena, self.loop.wakeup_descriptor)
-            self.host_network = HostNetwork(self.loop, open_channel)
-            flows = HostFlows(flows, self.host_network, arena)
-        else:
-            self.host_network = HostNetwork(self.loop)
+        relay, self._arena = None, PayloadArena()
+        self.host_network = HostNetwork(self.loop, self._arena)
         if spec.role == "relay":
             self.host_network.accept_peers(listener, secret)
         else:
             relay_id = self.host_network.connect_peer(listener.getsockname(), secret)
             relay = Peer(relay_id, self.loop.address, "relay", 0, spec.site)
-        network = cast(Network, self.host_network)
+        network, flows = cast(Network, self.host_network), cast(Flows, self.host_network)
         self.context = dataclasses.replace(self.context, network=network, relay=relay, flows=flows)
 
     def run_node(
@@ -143,9 +134,6 @@ class NodeProcess:
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         self._node.handle_message(source, message, now)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self._node.handle_chunks(source, chunks, now)
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float

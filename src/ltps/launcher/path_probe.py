@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.link.burst import PACKET_OVERHEAD, get_row_size
-from ltps.link.frames import TRAILER_SIZE
-from ltps.link.interfaces import Address, ChunkBatch, Message, Network, Peer, PeerId, Priority
+from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.endpoint import Endpoint
+from ltps.link.interfaces import Address, Message, Peer, PeerId
+from ltps.link.protocol.wire import PACKET_OVERHEAD, get_body_size
 
 CONNECT_TIMEOUT_S = 5.0
 LOSS_PROBE_COUNT = 1000
@@ -19,8 +20,11 @@ THROUGHPUT_PROBE_INTERVAL_S = 0.02
 THROUGHPUT_DURATION_S = 2.0
 INBOUND_TIMEOUT_S = 15.0
 """On a slow path, requests for chunks wait behind the queued outbound chunks."""
-_BATCH_CHUNK_COUNT = 256
-_QUEUED_BATCH_COUNT = 2
+_PAYLOAD_GROWTH_DIVISOR = 64
+"""A payload is this fraction of those before it, so that it is short on a path of any rate."""
+_MAX_PAYLOAD_SIZE = 2**19
+_QUEUED_PAYLOAD_COUNT = 8
+_REFILL_INTERVAL_S = 0.001
 
 
 class PathProbe(Message, frozen=True):
@@ -48,27 +52,29 @@ class PathMeasurement:
 class _ChunkSource:
     """Keeps a path to another site busy with chunks until `end_time`."""
 
-    def __init__(self, network: Network, peer_id: PeerId) -> None:
+    def __init__(self, network: Endpoint, peer_id: PeerId) -> None:
         network.set_identity(Peer(network.peer_id, ("", 0), "launcher", 0, "local"))
         network.add_peer(Peer(peer_id, network.get_address(peer_id), "launcher", 1, "remote"))
         network.probe_path(peer_id)
+        network.accept_payloads(peer_id)
         self._network = network
         self.peer_id = peer_id
         self.end_time = -math.inf
-        self._queued_count = 0
+        self._sent_size = 0
+        self._zeros = np.zeros(_MAX_PAYLOAD_SIZE, np.uint8)
 
-    def queue_chunks(self, now: float) -> None:
-        while now < self.end_time and self._queued_count < _QUEUED_BATCH_COUNT:
-            size = self._network.get_chunk_size() + TRAILER_SIZE
-            payloads = np.zeros((_BATCH_CHUNK_COUNT, get_row_size(size)), np.uint8)
-            chunks = ChunkBatch(payloads, np.full(_BATCH_CHUNK_COUNT, size, np.int32))
-            self._queued_count += 1
-            self._network.send_chunks(
-                self.peer_id, chunks, Priority.GRADIENTS, on_sent=self._count_sent
-            )
-
-    def _count_sent(self) -> None:
-        self._queued_count -= 1
+    def queue_chunks(self, now: float) -> float:
+        """Return the time of the next call."""
+        if now >= self.end_time:
+            return math.inf
+        mtu = self._network.get_chunk_size() + PACKET_OVERHEAD
+        self._network.set_mtu(mtu)
+        size = min(self._sent_size // _PAYLOAD_GROWTH_DIVISOR, _MAX_PAYLOAD_SIZE)
+        size = max(size // get_body_size(mtu), 1) * get_body_size(mtu)
+        while self._network.count_unsent_bytes() < _QUEUED_PAYLOAD_COUNT * size:
+            self._network.send_payload(self.peer_id, 0, self._zeros[:size], 0)
+            self._sent_size += size
+        return now + _REFILL_INTERVAL_S
 
 
 class _ChunkSink:
@@ -78,16 +84,16 @@ class _ChunkSink:
         self.received_bytes = 0
         self.end_time = math.inf
 
-    def count_chunks(self, chunks: ChunkBatch, now: float) -> None:
+    def count_payload(self, payload: Payload, now: float) -> None:
         self.end_time = min(self.end_time, now + THROUGHPUT_DURATION_S)
         if now < self.end_time:
-            self.received_bytes += int(chunks.lengths.sum())
+            self.received_bytes += len(payload)
 
 
 class ProbeResponder:
     """The Node of `ltps doctor --listen`. A new prober replaces the previous one."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Endpoint) -> None:
         self._network = network
         self._source: _ChunkSource | None = None
         self._probe_count, self._sink = 0, _ChunkSink()
@@ -106,19 +112,19 @@ class ProbeResponder:
         reply = PathProbeReply(message, self._probe_count, self._sink.received_bytes)
         self._network.send_unreliable(source, reply)
 
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self._sink.count_chunks(chunks, now)
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        self._sink.count_payload(payload, now)
 
     def poll(self, now: float) -> float:
-        if self._source:
-            self._source.queue_chunks(now)
-        return math.inf
+        return self._source.queue_chunks(now) if self._source else math.inf
 
 
 class PathProber:
     """Measures loss and delay on the idle path, then the throughput in each direction."""
 
-    def __init__(self, network: Network, address: Address, on_done: Callable[[], None]) -> None:
+    def __init__(self, network: Endpoint, address: Address, on_done: Callable[[], None]) -> None:
         self._network = network
         self._address = address
         self._on_done = on_done
@@ -139,7 +145,7 @@ class PathProber:
         arrived_count = max(last.received_probe_count - first.received_probe_count, 1)
         return PathMeasurement(
             statistics.median(self._rtts),
-            self._network.get_chunk_size() + TRAILER_SIZE + PACKET_OVERHEAD,
+            self._network.get_chunk_size() + PACKET_OVERHEAD,
             (
                 max(0, 1 - arrived_count / sent_count),
                 max(0, 1 - (len(self._idle_replies) - 1) / arrived_count),
@@ -161,8 +167,10 @@ class PathProber:
             self._idle_replies.append(message)
             self._rtts.append(now - message.probe.send_time)
 
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self._sink.count_chunks(chunks, now)
+    def handle_payload(
+        self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
+    ) -> None:
+        self._sink.count_payload(payload, now)
         self._end_time = self._sink.end_time
 
     def poll(self, now: float) -> float:
@@ -175,7 +183,6 @@ class PathProber:
             if idle_probe_count >= LOSS_PROBE_COUNT and self._inbound_start_time == math.inf:
                 self._source.end_time = self._inbound_start_time = now + THROUGHPUT_DURATION_S
                 self._end_time = self._inbound_start_time + INBOUND_TIMEOUT_S
-            self._source.queue_chunks(now)
         if now >= self._probe_time:
             is_idle = self._inbound_start_time == math.inf
             interval_s = PROBE_INTERVAL_S if is_idle else THROUGHPUT_PROBE_INTERVAL_S
@@ -185,4 +192,4 @@ class PathProber:
             self._network.send_unreliable(
                 self._source.peer_id if self._source else self._address, probe
             )
-        return self._probe_time
+        return min(self._probe_time, self._source.queue_chunks(now) if self._source else math.inf)

@@ -4,7 +4,7 @@ import functools
 import itertools
 import typing
 from collections.abc import Callable
-from typing import Any, Self, TypeVar
+from typing import Any, TypeVar
 
 import numba
 import numpy as np
@@ -18,8 +18,6 @@ Bytes = NDArray[np.uint8]
 Words = NDArray[np.int64]
 Floats = NDArray[np.float64]
 
-NULL = 0
-"""Index 0 of every table is unused, so that zeroed links refer to nothing."""
 JIT_OPTIONS: dict[str, Any] = NO_ALLOCATION | {"no_cfunc_wrapper": True}
 
 
@@ -39,10 +37,6 @@ class Record:
         resized = cls.create_array(count)
         resized[: len(array)] = array
         return resized
-
-    @classmethod
-    def create_record(cls) -> Self:
-        return cls.create_array(1)[0]
 
 
 def _get_dtype(annotation: Any) -> np.dtype:

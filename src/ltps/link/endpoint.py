@@ -1,44 +1,29 @@
-"""The `Network` of one process, as a state machine over batches of plaintext datagrams.
+"""`Network` and `Flows` without I/O. A socket or a simulator moves the datagrams.
 
-A simulator repeats `receive_burst`, `Node.poll`, `poll` and `take_bursts`; a socket runs the same
-kernels from `transport.io_kernel`. Python runs only per message, transfer and burst of chunks.
+Python runs only per message and payload. A reliable message is a payload with a negative tag.
 """
 
 import math
-from collections.abc import Callable
+from collections import Counter, deque
+from typing import Any, cast
 
 import numpy as np
+from nacl.bindings import crypto_aead_aegis128l_decrypt
+from nacl.exceptions import CryptoError
 
 from ltps.config.schema import JobConfig
-from ltps.link import state, tables
-from ltps.link.burst import (
-    MAX_BATCH_SIZE,
-    PACKET_OVERHEAD,
-    UNKNOWN_PEER_ID,
-    Burst,
-    BurstBatch,
-    Kind,
-    count_units,
-    get_row_size,
+from ltps.flow.interfaces import (
+    PRIORITY_COUNT,
+    ChunkCounts,
+    PartialPayload,
+    Payload,
+    PayloadHandler,
 )
-from ltps.link.compilation import NULL
-from ltps.link.credit import configure_pool
-from ltps.link.frames import ACK_IMMEDIATE, FRAME_TYPE_SIZE, TRAILER_SIZE, UNRELIABLE_FRAME
-from ltps.link.interfaces import (
-    Address,
-    ChunkBatch,
-    Message,
-    Node,
-    Peer,
-    PeerId,
-    Priority,
-)
+from ltps.link.connections import ConnectionTable, adopt_buffer, copy_partial_payload
+from ltps.link.interfaces import Address, Message, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import ProtocolError, decode_message, encode_message
-from ltps.link.path_mtu import start_probing
-from ltps.link.paths import PathTable
-from ltps.link.remotes import Remote, SenderCounter
-from ltps.link.stream import encode_record
-from ltps.link.transfers import TransferTable
+from ltps.link.protocol import kernels, state, wire
+from ltps.link.remote import Remote
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import (
     PathMtuReduced,
@@ -47,394 +32,393 @@ from ltps.logs.link_events import (
     TransportCounters,
 )
 
-STOCK_RECEIVE_CAPACITY = 184
-"""Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
+_BYTE = np.dtype(np.uint8)
+_MESSAGE_RANKS = state.CONTROL_RANK, state.BULK_RANK
+"""By `Priority`."""
+_SITE_COUNTERS = "sent_size", "acked_count", "lost_count"
+_NO_COUNTS = ChunkCounts(0, 0)
 
 
 class Endpoint:
-    """Implements `Network`."""
-
     def __init__(
         self,
         config: JobConfig,
+        secret: bytes,
         peer_id: PeerId,
         events: EventSink,
-        receive_capacity: int = STOCK_RECEIVE_CAPACITY,
-        get_overflow_count: Callable[[], int] = lambda: 0,
-        mtu: int | None = None,
+        receive_capacity: int,
+        mtu: int,
     ) -> None:
-        """`receive_capacity` is in the units of `count_units`. `mtu` replaces `transport.mtu`."""
+        """`receive_capacity` is the number of bytes that can wait to be read."""
         self.peer_id = peer_id
-        self._own_label: Peer | None = None
         self.identity: Peer | None = None
-        self.destinations: list[tuple[PeerId, Address]] = []
-        """By connection index. Indices are never reused."""
-        self.peer_count = 0
-        """The number of peers that share this process's receive capacity."""
-        self.revision = 0
-        """Increases with every change of `destinations` or of a result of `get_peer_label`."""
-        self.list_flow_backlog: Callable[[], set[PeerId]] = set
-        """Returns the peers for which `ltps.flow` has a backlog."""
-        self.on_mtu_reduced: Callable[[], None] = lambda: None
-        self.has_new_output = False
-        """Set by every request to send, and cleared by the socket."""
         self.busy_time = 0.0
-        """Set by the socket."""
-        self._config = config
-        self._events = events
-        self._get_overflow_count = get_overflow_count
-        self._receive_capacity, self._ring_capacity = receive_capacity, 0
-        self._max_payload_size = (mtu or config.transport.mtu) - PACKET_OVERHEAD
-        self.tables = tables.LinkTables(self._max_payload_size)
-        self._paths = PathTable(config, self.tables)
-        self._transfers = TransferTable(self.tables)
-        self.input_batch = BurstBatch(self._max_payload_size)
-        self.delivery_batch = BurstBatch(self._max_payload_size, 2 * MAX_BATCH_SIZE)
-        self.output_batch = BurstBatch(self._max_payload_size)
-        self._remotes: list[Remote] = []
-        self._indices: dict[PeerId, int] = {}
-        self._discovery_indices: dict[Address, int] = {}
+        """Set by whatever runs the node."""
+        self._own_label: Peer | None = None
+        self._secret, self._events, self._mtu = secret, events, mtu
+        self._table = ConnectionTable(config, secret, peer_id, receive_capacity, mtu)
+        self._core, self._address = self._table.core, self._table.address
+        self._results = self._core.taken_results.reshape(-1, state.RESULT_SIZE)
+        self._released_serials = self._core.released_serials
+        self._unsent_size = self._table.records["unsent_size"]
+        self._remotes: dict[PeerId, Remote] = {}
+        self._discovery_remotes: dict[Address, Remote] = {}
+        self._remotes_by_connection: dict[int, Remote] = {}
         self._removed_addresses: dict[PeerId, Address | None] = {}
         """Never pruned. A second connection to an incarnation would have the same key and start
         again at packet number 1, which reuses nonces and accepts replayed datagrams."""
-        self._probed_indices: set[int] = set()
-        """The connections with a pending `probe_path`."""
-        self._recovered_count = 0
-        self._senders = SenderCounter()
-        self._close_connection(self._create_connection(UNKNOWN_PEER_ID, ("0.0.0.0", 0)))  # NULL
-        self._update_peer_count()
+        self._removed_counts: dict[str, Counter[str]] = {name: Counter() for name in _SITE_COUNTERS}
+        self._probed_ids: set[PeerId] = set()
+        """Those with a pending `probe_path`."""
+        self._revision = 0
+        """Increases with every new connection, address and label."""
+        self._serial = self._rejected_count = self._discovery_count = self._unknown_count = 0
+        self._outgoing: dict[int, Payload] = {}
+        self._inputs: deque[tuple[int, Any, int, Payload, ChunkCounts]] = deque()
+        """The kind of a result, its `Remote`, its tag, its data and its counts."""
 
     def set_identity(self, identity: Peer) -> None:
         self.identity = identity
-        self.revision += 1
-        self._paths.set_local_site(identity.site)
-
-    def set_ring_capacity(self, capacity: int) -> None:
-        """Declare that a thread moves up to `capacity` datagrams out of the socket buffer."""
-        self._ring_capacity, self.peer_count = capacity, 0
-        self._update_peer_count()
-
-    def add_peer(self, peer: Peer) -> None:
-        index = self.resolve_source(peer.peer_id, peer.address)
-        remote = self._remotes[index]
-        if index and remote.peer != peer:
-            self._count_peer(remote, -1)
-            remote.peer, remote.unverified_message = peer, None
-            connection = self.tables.connections[index]
-            connection.path_index = self._count_peer(remote, 1)
-            connection.is_unverified = False
-            self.revision += 1
-
-    def resolve_source(self, peer_id: PeerId, address: Address, is_discovery: bool = False) -> int:
-        """Return the index of a peer's connection, which is created if necessary."""
-        index = self._indices.get(peer_id, NULL)
-        if not index and peer_id not in self._removed_addresses:
-            index = self._indices[peer_id] = self._create_connection(peer_id, address)
-            self._count_peer(self._remotes[index], 1)
-        if index and (remote := self._remotes[index]).is_address_provisional:
-            remote.is_address_provisional = is_discovery
-            if remote.address != address:
-                remote.address, self.destinations[index] = address, (peer_id, address)
-                self.revision += 1
-        return index
-
-    def remove_peer(self, peer_id: PeerId) -> None:
-        index = self._indices.pop(peer_id, NULL)
-        remote = self._remotes[index]
-        self._removed_addresses.setdefault(peer_id, remote.address if index else None)
-        if index:
-            self._close_connection(index)
-            self._count_peer(remote, -1)
-
-    def get_peer_label(self, peer_id: PeerId) -> Peer | None:
-        """Return what is known of the role, index and site of a peer or of this process."""
-        if peer_id == self.peer_id:
-            return self.identity or self._own_label
-        remote = self._remotes[self._indices.get(peer_id, NULL)]
-        return remote.peer or remote.label
-
-    def get_address(self, peer_id: PeerId) -> Address:
-        return self._removed_addresses.get(peer_id) or self._remotes[self._indices[peer_id]].address
+        self._revision += 1
+        for remote in self._remotes.values():
+            self._select_path(remote)
 
     def set_peer_label(self, label: Peer) -> None:
         if label.peer_id == self.peer_id:
             self._own_label = label
-        elif index := self._find_connection(label.peer_id):
-            self._remotes[index].label = label
-        self.revision += 1
+        elif remote := self._find_remote(label.peer_id):
+            remote.label = label
+        self._revision += 1
+
+    def add_peer(self, peer: Peer) -> None:
+        remote = self._open_remote(peer.peer_id, peer.address)
+        if remote and remote.peer != peer:
+            if not remote.is_verified:
+                remote.is_verified, remote.unverified_message = True, None
+                self._set_address(remote, peer.address)
+            remote.peer = peer
+            self._revision += 1
+            self._select_path(remote)
+
+    def accept_payloads(self, peer_id: PeerId) -> None:
+        if (remote := self._find_remote(peer_id)) and remote.held_payloads is not None:
+            self._inputs += [
+                (state.PAYLOAD_RECEIVED, remote, *item) for item in remote.held_payloads
+            ]
+            remote.held_payloads, remote.limits_chunk_size = None, True
+
+    def remove_peer(self, peer_id: PeerId) -> None:
+        remote = self._remotes.get(peer_id)
+        self._removed_addresses.setdefault(peer_id, remote.address if remote else None)
+        if remote:
+            self._close_remote(remote)
+            del self._remotes[peer_id]
+            self._probed_ids.discard(peer_id)
+            for name, counts in self._removed_counts.items() if remote.peer else ():
+                counts[cast(Peer, remote.peer).site] += int(remote.connection[name])
+
+    def close(self) -> None:
+        """Free the memory that the kernels allocated."""
+        for peer_id in list(self._remotes):
+            self.remove_peer(peer_id)
+        while self._discovery_remotes:
+            self._close_remote(self._discovery_remotes.popitem()[1])
+
+    def get_address(self, peer_id: PeerId) -> Address:
+        return self._removed_addresses.get(peer_id) or self._remotes[peer_id].address
 
     def probe_path(self, peer_id: PeerId) -> None:
-        if index := self._find_connection(peer_id):
-            connection = self.tables.connections[index]
-            start_probing(connection.path_mtu, self._max_payload_size)
-            if connection.path_mtu.is_probing:
-                self._probed_indices.add(index)
-                state.request_flush(connection)
-
-    def repeat_path_probe(self, peer_id: PeerId) -> None:
-        """Probe a path again whose large datagrams get lost. Nothing waits for the result."""
-        if index := self._find_connection(peer_id):
-            connection = self.tables.connections[index]
-            connection.path_mtu.has_probed = connection.path_mtu.is_probing
-            start_probing(connection.path_mtu, self._max_payload_size)
-            state.request_flush(connection)
+        if remote := self._find_remote(peer_id):
+            remote.limits_chunk_size = True
+            if not remote.is_path_probed and peer_id not in self._probed_ids:
+                self._probed_ids.add(peer_id)
+                kernels.probe_path(self._address, remote.connection_address)
 
     def count_pending_probes(self) -> int:
-        return len(self._probed_indices)
+        return len(self._probed_ids)
 
     def get_chunk_size(self) -> int:
-        paths = self.tables.connections["path_mtu"][list(self._indices.values())]
-        sizes = paths["payload_size"][paths["carries_chunks"]]
-        return int(sizes.min(initial=self._max_payload_size)) - TRAILER_SIZE
+        limits = (
+            remote.reduced_mtu
+            for remote in self._remotes.values()
+            if remote.reduced_mtu and remote.limits_chunk_size
+        )
+        return min(limits, default=self._mtu) - wire.PACKET_OVERHEAD
 
-    def get_receive_counts(self) -> tuple[int, int]:
-        return int(self.tables.shared.received_count), self._get_overflow_count()
-
-    def get_busy_time(self) -> float:
-        return self.busy_time
-
-    def list_backlogged_peers(self) -> set[PeerId]:
-        return self.list_flow_backlog() | {
-            self._remotes[transfer.connection_index].peer_id
-            for transfer in self._transfers.transfers.values()
-            if transfer.mode < state.STREAM and transfer.priority != Priority.BULK
-        }
+    def set_mtu(self, mtu: int) -> None:
+        self._core.payload_mtu = mtu
+        for address in self._remotes_by_connection:
+            kernels.restart_oversized_payloads(self._address, address)
 
     def send_unreliable(self, destination: PeerId | Address, message: Message) -> None:
-        data = encode_message(message, self._max_payload_size - FRAME_TYPE_SIZE)
-        if not isinstance(destination, bytes):
-            self.has_new_output = True
-            indices = self._discovery_indices
-            if destination not in indices:
-                indices[destination] = self._create_connection(UNKNOWN_PEER_ID, destination)
-            self._transfers.add_bytes(indices[destination], data, 0, state.DISCOVERY)
-        elif index := self._find_connection(destination):
-            self._transfers.add_bytes(index, bytes([UNRELIABLE_FRAME]) + data, 0, state.UNRELIABLE)
+        data = np.frombuffer(encode_message(message, wire.get_body_size(self._mtu)), _BYTE)
+        if isinstance(destination, bytes):
+            remote = self._find_remote(destination)
+        elif not (remote := self._discovery_remotes.get(destination)):
+            remote = self._create_remote(wire.UNKNOWN_PEER_ID, destination)
+            self._discovery_remotes[destination] = remote
+        if remote:
+            kernels.queue_unreliable(self._address, remote.connection_address, data)
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
-        if index := self._find_connection(peer_id):
-            data = encode_record(encode_message(message))
-            self._transfers.add_bytes(index, data, priority, state.STREAM)
+        if remote := self._find_remote(peer_id):
+            data, rank = np.frombuffer(encode_message(message), _BYTE), _MESSAGE_RANKS[priority]
+            self._queue_payload(remote, remote.take_message_tag(priority), data, rank)
 
-    def send_chunks(
-        self,
-        peer_id: PeerId,
-        chunks: ChunkBatch,
-        priority: Priority,
-        *,
-        repair: bool = False,
-        protect: bool = False,
-        on_sent: Callable[[], None] | None = None,
-    ) -> None:
-        index = self._find_connection(peer_id)
-        if index and not (remote := self._remotes[index]).was_sent_chunks:
-            self._count_peer(remote, -1)
-            remote.was_sent_chunks = True
-            self._count_peer(remote, 1)
-        self._transfers.add_chunks(index, chunks, priority, repair, protect, on_sent)
+    def allocate_payload(self, peer_id: PeerId, size: int) -> Payload:
+        return np.empty(size, np.uint8)
 
-    def receive_batch(self, node: Node, now: float) -> None:
-        """Process the authenticated datagrams of `input_batch`."""
-        batch = self.input_batch
-        arguments = batch.arrays, self.delivery_batch.arrays, batch.burst_count, now
-        self.dispatch_notifications(tables.deliver_batch(self.tables.arrays, arguments), node, now)
+    def send_payload(self, peer_id: PeerId, tag: int, payload: Payload, priority: int) -> None:
+        if not (remote := self._find_remote(peer_id)):
+            return
+        if payload.dtype != _BYTE or payload.ndim != 1 or not payload.flags.c_contiguous:
+            raise TypeError(f"payload must be contiguous bytes, not {payload.dtype}{payload.shape}")
+        if not 0 < len(payload) <= wire.MAX_PAYLOAD_SIZE:
+            raise ValueError(f"payload size {len(payload)} is not in [1, {wire.MAX_PAYLOAD_SIZE}]")
+        if not 0 <= priority < PRIORITY_COUNT or tag >> 63:
+            raise ValueError(f"priority={priority} or tag={tag} is out of range")
+        self._queue_payload(remote, tag, payload, state.FIRST_PAYLOAD_RANK + priority)
 
-    def dispatch_notifications(self, count: int, node: Node, now: float) -> None:
-        """Handle what a kernel left for Python, and pass messages and chunks to `node`."""
-        batch = self.input_batch
-        for kind, index, start, stop, priority, offset in self.tables.list_notifications(count):
-            if kind > state.FIRST_CONTACT:
-                self._handle_notification(kind, index, start, stop)
-                continue
-            remote = self._remotes[index]
-            if remote.is_closed:
-                continue
-            if kind <= state.CHUNKS_RECOVERED:
-                chunks = self.delivery_batch.get_chunks(start, stop, kind == state.CHUNKS_RECOVERED)
-                self._recovered_count += chunks.is_recovered * (stop - start)
-                node.handle_chunks(remote.peer_id, chunks, now)
-            elif kind == state.SEGMENT_RECEIVED:
-                try:
-                    records = remote.streams[priority].add_segment(offset, batch.view[start:stop])
-                except ProtocolError:
-                    self.tables.shared.rejected_count += 1
-                    continue
-                for data, is_chunk in records:
-                    self._deliver_record(remote, data, is_chunk, node, now)
-            elif kind == state.FIRST_CONTACT:
-                self._handle_first_contact(remote, node, now)
-            elif kind == state.MESSAGE_RECEIVED or remote.has_contact or remote.peer:
-                self._deliver_record(remote, bytes(batch.view[start:stop]), False, node, now)
-            else:
-                self._verify_source(index, bytes(batch.view[start:stop]))
+    def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
+        if not (remote := self._remotes.get(peer_id)):
+            return None
+        with self._table.lock_records():
+            self._collect_results()
+            for kind, source, other_tag, payload, _ in self._inputs:
+                if source is remote and other_tag == tag and kind == state.PAYLOAD_RECEIVED:
+                    return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
+            return copy_partial_payload(remote.connection, tag)
 
-    def receive_burst(self, burst: Burst, node: Node, now: float) -> None:
-        """`receive_batch` for a simulator."""
-        index = self.resolve_source(burst.peer_id, burst.address, burst.kind == Kind.DISCOVERY)
-        self.input_batch.load_burst(burst, index)
-        self.receive_batch(node, now)
+    def get_round_trip_time(self, peer_id: PeerId) -> float:
+        remote = self._remotes.get(peer_id)
+        return float(remote.connection["rtt"]) if remote else state.Connection.rtt
 
-    def notify_empty_transfers(self) -> bool:
-        """Call `on_sent` of the transfers that had nothing to send. Return whether any existed."""
-        transfers, self._transfers.empty_transfers = self._transfers.empty_transfers, []
-        for transfer in transfers:
-            transfer.notify_sent()
-        return bool(transfers)
+    def count_unsent_bytes(self) -> int:
+        return self._unsent_size.item()
 
-    def poll(self, now: float) -> float:
-        """For a simulator: run timers, queue what may be sent and return the time of the next call.
+    def list_backlogged_peers(self) -> set[PeerId]:
+        return {
+            peer_id
+            for peer_id, remote in self._remotes.items()
+            if remote.held_payloads is None and remote.connection["payload_count"]
+        }
 
-        The result is `now` after an `on_sent` callback, so that the node is polled again.
-        """
-        output, has_called_back = self.output_batch, False
-        while True:
-            next_time, output.burst_count, count, _, is_due = tables.fill_batch(
-                self.tables.arrays, (output.arrays, now, now, 0, 0.0)
-            )
-            for kind, index, start, stop, _, _ in self.tables.list_notifications(count):
-                self._handle_notification(kind, index, start, stop)
-            if not self.notify_empty_transfers() and not is_due:
-                return now if has_called_back else next_time
-            has_called_back = True
+    def get_sent_counts(self) -> ChunkCounts:
+        return ChunkCounts(int(self._core.sent_chunk_count), int(self._core.repaired_chunk_count))
 
-    def take_bursts(self) -> list[Burst]:
-        """Remove and return the bursts that `poll` queued."""
-        output = self.output_batch
-        if not output.burst_count:
-            return []
-        bursts = output.copy_bursts(self.destinations)
-        output.burst_count, self.tables.shared.is_output_taken = 0, True
-        return bursts
+    def get_delivery_counts(self) -> ChunkCounts:
+        acked_count, lost_count = (
+            self._removed_counts[name].total()
+            + sum(int(remote.connection[name]) for remote in self._remotes.values() if remote.peer)
+            for name in ("acked_count", "lost_count")
+        )
+        return ChunkCounts(acked_count + lost_count, lost_count)
+
+    def get_receive_counts(self) -> tuple[int, int]:
+        return int(self._core["received_count"]) + self._discovery_count, self._count_overflows()
+
+    def get_busy_time(self) -> float:
+        return self.busy_time
 
     def has_undelivered_messages(self) -> bool:
-        return any(
-            transfer.mode == state.STREAM and not self._remotes[transfer.connection_index].is_closed
-            for transfer in self._transfers.transfers.values()
-        )
+        return bool(self._core["message_count"])
+
+    def has_undelivered_data(self) -> bool:
+        """Return whether a message or a payload to a live peer has not been acknowledged."""
+        return bool(self._outgoing)
+
+    def deliver_inputs(self, node: Node, now: float) -> None:
+        """Pass the messages and the complete payloads to `node`."""
+        self._collect_results()
+        while self._inputs:
+            kind, remote, tag, data, counts = self._inputs.popleft()
+            if kind == state.INTRODUCTION_RECEIVED:
+                self._handle_introduction(data, self._decode_address(tag), now)
+            elif kind == state.UNRELIABLE_RECEIVED:
+                self._deliver_message(remote, data, node, now)
+            elif tag < 0:
+                for message in remote.order_message(tag, data):
+                    self._deliver_message(remote, message, node, now)
+            elif remote.held_payloads is not None:
+                remote.held_payloads.append((tag, data, counts))
+            elif not remote.is_closed:
+                cast(PayloadHandler, node).handle_payload(remote.peer_id, tag, data, counts, now)
 
     def collect_counters(self) -> TransportCounters:
         """Return the counters, with zero for those of the fault layer and the process."""
-        shared, paths = self.tables.shared, self._paths
-        min_rtts = self.tables.connections["interval_min_rtt"]
-        max_rtt = float(min_rtts.max(initial=0.0, where=min_rtts < math.inf))
-        min_rtts[:] = math.inf
+        core, remotes = self._core, self._remotes.values()
+        site_counts = {name: counts.copy() for name, counts in self._removed_counts.items()}
+        for remote in remotes:
+            for name, counts in site_counts.items() if remote.peer else ():
+                counts[cast(Peer, remote.peer).site] += int(remote.connection[name])
+        rtts = (float(remote.connection["min_rtt"]) for remote in remotes)
+        received_count, overflow_count = self.get_receive_counts()
         return TransportCounters(
-            sent_datagram_count=int(shared.sent_count),
-            received_datagram_count=int(shared.received_count),
-            sent_bytes_by_site=paths.read_counter("sent_bytes"),
-            rejected_datagram_count=int(shared.rejected_count),
-            socket_overflow_count=self._get_overflow_count(),
+            sent_datagram_count=int(core["sent_count"]),
+            received_datagram_count=received_count,
+            sent_bytes_by_site=dict(site_counts["sent_size"]),
+            rejected_datagram_count=int(core["rejected_count"]) + self._rejected_count,
+            socket_overflow_count=overflow_count,
             fault_counts={},
             cpu_s=0.0,
             max_rss_bytes=0,
-            duplicate_datagram_count=int(shared.duplicate_count),
-            acknowledged_datagrams_by_site=paths.read_counter("acknowledged_count"),
-            lost_datagrams_by_site=paths.read_counter("lost_count"),
-            recovered_chunk_count=self._recovered_count,
-            max_rtt_ms=max_rtt * 1e3,
-            rate_limited_s=float(self.tables.paths["send_scheduler"]["limited_duration"].max()),
+            duplicate_datagram_count=int(core["duplicate_count"]),
+            acknowledged_datagrams_by_site=dict(site_counts["acked_count"]),
+            lost_datagrams_by_site=dict(site_counts["lost_count"]),
+            max_rtt_ms=1e3 * max((rtt for rtt in rtts if rtt < math.inf), default=0.0),
+            rate_limited_s=max((item.path["limited_s"].item() for item in remotes), default=0.0),
+            recovered_chunk_count=int(core["recovered_count"]),
+            unknown_source_count=int(core["unknown_count"]) + self._unknown_count,
         )
 
-    def _find_connection(self, peer_id: PeerId) -> int:
-        """Return the connection's index, or `NULL` if the peer was removed."""
-        self.has_new_output = True
-        index = self._indices.get(peer_id, NULL)
-        if not index and peer_id not in self._removed_addresses:
+    def _encode_address(self, address: Address) -> int:
+        """Return the word by which the kernels know `address`, or 0 if it does not resolve."""
+        raise NotImplementedError
+
+    def _decode_address(self, word: int) -> Address:
+        raise NotImplementedError
+
+    def _count_overflows(self) -> int:
+        """Return the number of datagrams that the full receive buffer has dropped."""
+        raise NotImplementedError
+
+    def _find_remote(self, peer_id: PeerId) -> Remote | None:
+        """Return None if the peer was removed."""
+        remote = self._remotes.get(peer_id)
+        if not remote and peer_id not in self._removed_addresses:
             raise KeyError(f"peer_id {peer_id.hex()} is unknown: add_peer was not called")
-        return index
+        return remote
 
-    def _create_connection(self, peer_id: PeerId, address: Address) -> int:
-        connection, cluster = self.tables.add_connection(), self._config.cluster
-        connection.path_mtu.payload_size = self._max_payload_size
-        connection.max_peer_count = cluster.worker_count + cluster.get_server_count()
-        # The loss rate starts at 5%, so that the first statuses are sent twice.
-        connection.loss.packet_count, connection.loss.lost_count = 20, 1
-        self._remotes.append(Remote(peer_id, address))
-        self.destinations.append((peer_id, address))
-        self.revision += 1
-        return len(self._remotes) - 1
+    def _open_remote(self, peer_id: PeerId, address: Address) -> Remote | None:
+        """Create the connection, unless it exists or was removed."""
+        if peer_id not in self._remotes and peer_id not in self._removed_addresses:
+            self._remotes[peer_id] = self._create_remote(peer_id, address)
+        return self._remotes.get(peer_id)
 
-    def _close_connection(self, index: int) -> None:
-        self._remotes[index].is_closed = True
-        self._remotes[index].streams.clear()
-        self._probed_indices.discard(index)
-        tables.close_connection(self.tables.arrays, (index,))
+    def _create_remote(self, peer_id: PeerId, address: Address) -> Remote:
+        path = self._table.create_local_path()
+        connection = self._table.create_connection(peer_id, path, self._encode_address(address))
+        remote = Remote(peer_id, address, connection, int(connection["address"]), path)
+        self._remotes_by_connection[remote.connection_address] = remote
+        self._revision += 1
+        return remote
 
-    def _count_peer(self, remote: Remote, change: int) -> int:
-        """Call with -1 before `remote` changes, and with 1 after. Return the index of its path."""
-        self._senders.count_remote(remote, change)
-        path_index = self._paths.find_path(remote.get_site())
-        if change > 0 or remote.is_closed:
-            self._paths.set_peer_counts(self._senders.get_site_count)
-            self._update_peer_count()
-        return path_index
+    def _close_remote(self, remote: Remote) -> None:
+        remote.is_closed = True
+        kernels.close_connection(self._address, remote.connection_address)
+        self._collect_results()
+        del self._remotes_by_connection[remote.connection_address]
 
-    def _update_peer_count(self) -> None:
-        count = self._senders.get_sender_count()
-        if count != self.peer_count:
-            self.peer_count = count
-            capacities = (
-                self._receive_capacity,
-                self._ring_capacity,
-                count_units(self._max_payload_size),
-            )
-            configure_pool(self.tables.shared.pool, *capacities, count)
+    def _set_address(self, remote: Remote, address: Address) -> None:
+        if address != remote.address:
+            remote.address = address
+            remote.connection["socket_address"] = self._encode_address(address)
 
-    def _handle_notification(self, kind: int, index: int, start: int, stop: int) -> None:
-        transfers = self._transfers
-        if kind == state.TRANSFER_RELEASED:
-            transfers.release_transfer(index)
-        elif kind == state.TRANSFER_SENT:
-            transfers.transfers[index].notify_sent()
-        elif kind == state.CHUNKS_OVERSIZED:
-            if not self._remotes[transfers.transfers[index].connection_index].is_closed:
-                transfers.move_to_stream(index, start, stop)
-        elif kind == state.SYMBOLS_EXHAUSTED:
-            self.tables.grow_symbols()
-        elif kind == state.SPANS_EXHAUSTED:
-            self.tables.reserve_spans(index)
+    def _select_path(self, remote: Remote) -> None:
+        """A connection has a path of its own, until it is known to cross a site link."""
+        label = self.identity or self._own_label
+        if label and remote.peer and remote.peer.site != label.site:
+            with self._table.lock_records():
+                remote.path = self._table.find_site_path(remote.peer.site)
+                remote.connection["path"] = remote.path.ctypes.data
+
+    def _queue_payload(self, remote: Remote, tag: int, data: Payload, rank: int) -> None:
+        self._serial = serial = self._serial + 1
+        self._outgoing[serial] = data
+        kernels.queue_payload(self._address, remote.connection_address, serial, tag, data, rank)
+
+    def _collect_results(self) -> None:
+        result_count = release_count = state.MAX_TAKEN_COUNT
+        while state.MAX_TAKEN_COUNT in (result_count, release_count):
+            result_count, release_count = kernels.take_results(self._address)
+            for serial in self._released_serials[:release_count].tolist() if release_count else ():
+                del self._outgoing[serial]
+            for row in self._results[:result_count].tolist() if result_count else ():
+                kind, connection, tag, data, size, chunk_count, lost_count = row
+                remote: Any = self._remotes_by_connection.get(connection)
+                if data:
+                    counts = ChunkCounts(chunk_count, lost_count)
+                    self._inputs.append((kind, remote, tag, adopt_buffer(data, size), counts))
+                else:
+                    self._handle_notice(kind, remote, tag, size)
+
+    def _handle_notice(self, kind: int, remote: Remote, value: int, count: int) -> None:
+        if kind == state.FIRST_CONTACT:
+            if value:
+                self._verify_remote(remote, self._decode_address(value))
         elif kind == state.PATH_PROBED:
-            self._probed_indices.discard(index)
-        elif kind == state.PEER_UNRESPONSIVE:
-            self._events.emit(PeerUnresponsive(self._remotes[index].get_name(), start / 1e3, stop))
-        elif kind == state.PEER_RESPONSIVE:
-            self._events.emit(PeerResponsive(self._remotes[index].get_name(), start / 1e3, stop))
+            remote.is_path_probed = True
+            self._probed_ids.discard(remote.peer_id)
+        elif kind == state.MTU_REDUCED:
+            remote.reduced_mtu = value
+            self._events.emit(PathMtuReduced(remote.get_name(), value))
         else:
-            self._events.emit(PathMtuReduced(self._remotes[index].get_name(), start))
-            self.on_mtu_reduced()
+            event_type = PeerResponsive if kind == state.PEER_RESPONSIVE else PeerUnresponsive
+            self._events.emit(event_type(remote.get_name(), value / 1e3, count))
 
-    def _verify_source(self, index: int, message: bytes) -> None:
-        # A discovery datagram is not bound to this incarnation, so it may be a recording of an
-        # earlier run. Only a live sender can answer a status.
-        self._remotes[index].unverified_message = message
-        connection = self.tables.connections[index]
-        connection.is_unverified = not connection.history.received_count
-        state.request_acknowledgment(connection, ACK_IMMEDIATE)
+    def _verify_remote(self, remote: Remote, address: Address) -> None:
+        """A datagram from `address` was encrypted for this incarnation, so the peer is live."""
+        if not remote.is_verified:
+            self._set_address(remote, address)
+            remote.is_verified = True
+            if (data := remote.unverified_message) is not None:
+                remote.unverified_message = None
+                self._inputs.appendleft((state.UNRELIABLE_RECEIVED, remote, 0, data, _NO_COUNTS))
 
-    def _handle_first_contact(self, remote: Remote, node: Node, now: float) -> None:
-        self._count_peer(remote, -1)
-        remote.has_contact = True
-        self._count_peer(remote, 1)
-        data, remote.unverified_message = remote.unverified_message, None
-        if data is not None:
-            self._deliver_record(remote, data, False, node, now)
+    def _handle_introduction(self, datagram: Payload, address: Address, now: float) -> None:
+        """Authenticate a discovery datagram, or a control datagram of an unknown peer."""
+        id_start, number, id_end, kind = wire.CONTROL_HEADER.unpack_from(datagram.data)
+        peer_id, is_discovery = id_start + id_end, kind == wire.DISCOVERY
+        if peer_id in self._removed_addresses:
+            self._unknown_count += 1
+            return
+        destination = wire.UNKNOWN_PEER_ID if is_discovery else self.peer_id
+        header, body = (
+            datagram[: wire.HEADER_SIZE].tobytes(),
+            datagram[wire.HEADER_SIZE :].tobytes(),
+        )
+        key, nonce = (
+            wire.derive_key(self._secret, peer_id, destination),
+            number.to_bytes(16, "little"),
+        )
+        try:
+            body = crypto_aead_aegis128l_decrypt(body, header, nonce, key)
+        except CryptoError:
+            self._rejected_count += 1
+            return
+        is_new, remote = (
+            peer_id not in self._remotes,
+            cast(Remote, self._open_remote(peer_id, address)),
+        )
+        if not is_discovery:
+            self._verify_remote(remote, address)
+            kernels.consume_datagrams(
+                self._address, datagram, np.array([len(datagram)]), 0, now, now
+            )
+            self._collect_results()
+        elif number > remote.discovery_number:
+            remote.discovery_number, remote.is_verified = number, remote.is_verified and not is_new
+            size = int.from_bytes(header[16:], "little") >> wire.INDEX_SHIFT
+            self._handle_discovery(remote, np.frombuffer(body[:size], _BYTE), address)
 
-    def _deliver_record(
-        self, remote: Remote, data: bytes | bytearray, is_chunk: bool, node: Node, now: float
-    ) -> None:
+    def _handle_discovery(self, remote: Remote, data: Payload, address: Address) -> None:
+        """Its key is not bound to this incarnation, so it may be a recording of an earlier run."""
+        self._discovery_count += 1
+        if remote.is_verified:
+            self._inputs.appendleft((state.UNRELIABLE_RECEIVED, remote, 0, data, _NO_COUNTS))
+        else:
+            remote.unverified_message = data
+            self._set_address(remote, address)
+            kernels.verify_peer(self._address, remote.connection_address)
+
+    def _deliver_message(self, remote: Remote, data: Payload, node: Node, now: float) -> None:
         if remote.is_closed:
             return
-        if is_chunk:
-            payloads = np.zeros((1, get_row_size(len(data))), np.uint8)
-            payloads[0, : len(data)] = np.frombuffer(data, np.uint8)
-            chunks = ChunkBatch(payloads, np.array([len(data)], np.int32))
-            node.handle_chunks(remote.peer_id, chunks, now)
-            return
         try:
-            message = decode_message(data)
+            message = decode_message(data.data)
         except ProtocolError:
-            self.tables.shared.rejected_count += 1
+            self._rejected_count += 1
         else:
             node.handle_message(remote.peer_id, message, now)

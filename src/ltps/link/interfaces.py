@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from typing import Literal, Protocol, TypeVar
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from ltps.config.schema import JobConfig
 from ltps.flow.interfaces import Flows
@@ -49,35 +47,10 @@ class DataPlaneMessage(Message, frozen=True):
 
 
 class Priority(enum.IntEnum):
-    """Send order across all peers that share a bottleneck; the lowest value goes first."""
+    """Control messages precede all payloads that share their bottleneck, and bulk data follows."""
 
     CONTROL = 0
-    GRADIENTS = 1
-    """A late gradient delays all parameters of its shard."""
-    PARAMETERS = 2
-    PRIVATE_GRADIENTS = 3
-    """Some prefetched rows wait for these."""
-    ROWS = 4
-    BULK = 5
-
-
-@dataclass(slots=True)
-class ChunkBatch:
-    """Chunk i is `payloads[i, :lengths[i]]`. `payloads` is C-contiguous."""
-
-    payloads: NDArray[np.uint8]
-    lengths: NDArray[np.int32]
-    is_recovered: bool = False
-    """The datagrams were lost, and the receiver computed these chunks from parity."""
-    is_local: bool = False
-    """The chunks came through shared memory. They are well-formed, and need no copy."""
-
-    def __len__(self) -> int:
-        return len(self.lengths)
-
-    def __getitem__(self, selection: slice | np.ndarray) -> "ChunkBatch":
-        payloads, lengths = self.payloads[selection], self.lengths[selection]
-        return ChunkBatch(payloads, lengths, self.is_recovered, self.is_local)
+    BULK = 1
 
 
 class Network(Protocol):
@@ -107,7 +80,7 @@ class Network(Protocol):
         """Return the number of peers for which `probe_path` has no result yet."""
 
     def get_chunk_size(self) -> int:
-        """Return the largest chunk, in bytes, for the paths that were probed or carry chunks."""
+        """Return the largest chunk, in bytes, for the paths that were probed or carry payloads."""
 
     def get_receive_counts(self) -> tuple[int, int]:
         """Return how many datagrams were received, and how many the full socket buffer dropped."""
@@ -116,7 +89,7 @@ class Network(Protocol):
         """Return the seconds for which the event loop has had work, whether it ran or not."""
 
     def list_backlogged_peers(self) -> set[PeerId]:
-        """Return the peers that have an unfinished transfer of chunks, other than bulk data."""
+        """Return the peers that have not acknowledged all their payloads."""
 
     def has_undelivered_messages(self) -> bool:
         """Return whether a message to a live peer has not been acknowledged."""
@@ -128,27 +101,6 @@ class Network(Protocol):
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
         """Deliver `message` (up to 64 MiB) exactly once, in order per peer and priority."""
-
-    def send_chunks(
-        self,
-        peer_id: PeerId,
-        chunks: ChunkBatch,
-        priority: Priority,
-        *,
-        repair: bool = False,
-        protect: bool = False,
-        on_sent: Callable[[], None] | None = None,
-    ) -> None:
-        """Send one paced datagram per chunk, in order. `chunks` is shared and never modified.
-
-        With `repair`, a chunk that acknowledgments show as lost is sent again until the peer
-        is removed. `on_sent` is called once every chunk has been sent for the first time; a
-        message that it sends leaves after those chunks. A repaired chunk may arrive twice, and
-        any other after its copy with `is_recovered`.
-
-        With `protect`, parity datagrams follow the chunks on a lossy path, and `on_sent` is called
-        after them. The receiver recovers lost chunks from them without a round trip.
-        """
 
 
 class Executor(Protocol):
@@ -164,9 +116,6 @@ class Executor(Protocol):
 class Node(Protocol):
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         """Handle `message`, or ignore it if its type belongs to another component."""
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        """Handle authenticated chunks. Unless `is_local`, they are valid only during the call."""
 
     def poll(self, now: float) -> float:
         """Do pending work and return the time of the next timer, or `math.inf`.
@@ -196,4 +145,4 @@ class NodeContext:
     previous_index: int | None = None
     """That of a worker's last process on this host, if only some hosts can read its partition."""
     flows: Flows | None = None
-    """Of a server, worker or relay that uses the bucket exchange; its node is a PayloadHandler."""
+    """Of a server, worker or relay, whose node is a `PayloadHandler`."""

@@ -31,7 +31,7 @@ def encode_message(message: Message, max_size: int = MAX_MESSAGE_SIZE) -> bytes:
     return data
 
 
-def decode_message(data: bytes | bytearray) -> Message:
+def decode_message(data: bytes | memoryview) -> Message:
     """Decode an instance of any imported subclass of `Message`."""
     try:
         name = _header_decoder.decode(data).name

@@ -22,7 +22,6 @@ from ltps.exchange.assignment import Assignment, Delivery, ExitCode, Outcome
 from ltps.exchange.server import ServerExchange
 from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
-    ChunkBatch,
     DataPlaneMessage,
     Message,
     NodeContext,
@@ -86,9 +85,6 @@ class ServerNode(SessionNode):
             self.data_plane.handle_message(source, message, now)
         elif message.generation >= max(self._generation + 1, self._fencing_generation):
             self._early_messages.append((source, message))
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        pass
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float

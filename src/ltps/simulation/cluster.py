@@ -11,14 +11,14 @@ from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.flow.host_flows import HostFlows
+from ltps.flow.interfaces import Flows
 from ltps.launcher.host import OUTCOME_TIMEOUT_S
 from ltps.launcher.supervisor import END_TIMEOUT_COUNT
 from ltps.link.interfaces import Address, Network, NodeContext, Peer, PeerId, Role
 from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import SimulatedDisk
-from ltps.simulation.host_channel import SimulatedArena, connect_processes
+from ltps.simulation.host_channel import connect_processes
 from ltps.simulation.metadata import MetadataService, SimulatedMetadataStore
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.process import Environment, SimulatedProcess
@@ -160,10 +160,8 @@ class Cluster:
         network = process.host_network
         host_context = dataclasses.replace(context, network=cast(Network, network))
         if slot.role in ("server", "worker", "relay"):
-            flows = process.open_flows()
-            context = dataclasses.replace(context, flows=flows)
-            host_flows = HostFlows(flows, network, SimulatedArena())
-            host_context = dataclasses.replace(host_context, flows=host_flows)
+            context = dataclasses.replace(context, flows=process.endpoint)
+            host_context = dataclasses.replace(host_context, flows=cast(Flows, network))
         if slot.role == "coordinator":
             is_reachable = functools.partial(self._reaches_metadata, slot.host)
             metadata = SimulatedMetadataStore(self.metadata, self._rng, is_reachable)

@@ -4,19 +4,26 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from ltps.link.burst import (
-    IP_UDP_HEADER_SIZE,
-    PACKET_OVERHEAD,
-    TIMESTAMP_MODULUS,
-    Burst,
-    Kind,
-)
-from ltps.link.interfaces import Address, Peer
+from ltps.link.interfaces import Address, Peer, PeerId
+from ltps.link.protocol.wire import IP_UDP_HEADER_SIZE, UNKNOWN_PEER_ID
 from ltps.link.transport.faults import FaultInjector
 from ltps.simulation.scheduler import HostClock, Scheduler
 
 LOCAL_DELAY_S = 50e-6
+
+
+class Burst(NamedTuple):
+    """UDP payloads for one destination."""
+
+    peer_id: PeerId
+    address: Address
+    datagrams: list[bytes]
+
+
+ReceivedBurst = tuple[list[bytes], Address, float]
+"""UDP payloads, their source and their arrival time."""
 
 
 @dataclass(eq=False)
@@ -26,13 +33,11 @@ class Socket:
     capacity: int
     """In datagrams."""
     on_readable: Callable[[], None]
-    bursts: list[Burst] = field(default_factory=list)
+    bursts: list[ReceivedBurst] = field(default_factory=list)
     queued_count: int = 0
     overflow_count: int = 0
-    flow_datagrams: list[bytes] = field(default_factory=list)
-    """They have a receive buffer of their own."""
 
-    def take_bursts(self) -> list[Burst]:
+    def take_bursts(self) -> list[ReceivedBurst]:
         bursts, self.bursts, self.queued_count = self.bursts, [], 0
         return bursts
 
@@ -51,20 +56,10 @@ class SimulatedNetwork:
         self._inter_site_delay_s = inter_site_delay_s
 
     def send_burst(self, source: Socket, burst: Burst) -> None:
-        sizes = [size + PACKET_OVERHEAD - IP_UDP_HEADER_SIZE for size in burst.get_payload_sizes()]
+        sizes = list(map(len, burst.datagrams))
         for delay_s, indices in self._plan_deliveries(source, burst.address, sizes):
-            self._scheduler.call_later(
-                delay_s,
-                self._deliver_burst,
-                source.owner,
-                burst.select_datagrams(indices),
-                source.clock.get_monotonic_time(),
-            )
-
-    def send_flow_datagrams(self, source: Socket, address: Address, datagrams: list[bytes]) -> None:
-        for delay_s, indices in self._plan_deliveries(source, address, list(map(len, datagrams))):
-            group = [datagrams[index] for index in indices]
-            self._scheduler.call_later(delay_s, self._deliver_flow_datagrams, address, group)
+            group = Burst(burst.peer_id, burst.address, [burst.datagrams[i] for i in indices])
+            self._scheduler.call_later(delay_s, self._deliver_burst, source.owner.address, group)
 
     def _plan_deliveries(
         self, source: Socket, address: Address, sizes: list[int]
@@ -83,24 +78,13 @@ class SimulatedNetwork:
             if indices := [index for index in indices if sizes[index] <= max_size]:
                 yield base_delay_s + delay_s, indices
 
-    def _deliver_flow_datagrams(self, address: Address, datagrams: list[bytes]) -> None:
-        if socket := self.sockets.get(address):
-            socket.flow_datagrams += datagrams[: socket.capacity - len(socket.flow_datagrams)]
-            socket.on_readable()
-
-    def _deliver_burst(self, source: Peer, burst: Burst, send_time: float) -> None:
+    def _deliver_burst(self, source: Address, burst: Burst) -> None:
         socket = self.sockets.get(burst.address)
-        if not socket or (burst.kind != Kind.DISCOVERY and burst.peer_id != socket.owner.peer_id):
+        if not socket or burst.peer_id not in (socket.owner.peer_id, UNKNOWN_PEER_ID):
             return
-        free_count = socket.capacity - socket.queued_count
-        if len(burst) > free_count:
-            socket.overflow_count += len(burst) - free_count
-            if not free_count:
-                return
-            burst = burst.select_datagrams(range(free_count))
-        burst.peer_id, burst.address = source.peer_id, source.address
-        burst.arrival_time = socket.clock.get_monotonic_time()
-        burst.transit_us = int((burst.arrival_time - send_time) * 1e6) % TIMESTAMP_MODULUS
-        socket.bursts.append(burst)
-        socket.queued_count += len(burst)
-        socket.on_readable()
+        datagrams = burst.datagrams[: socket.capacity - socket.queued_count]
+        socket.overflow_count += len(burst.datagrams) - len(datagrams)
+        if datagrams:
+            socket.bursts.append((datagrams, source, socket.clock.get_monotonic_time()))
+            socket.queued_count += len(datagrams)
+            socket.on_readable()

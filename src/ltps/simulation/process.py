@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import msgspec
 
@@ -18,10 +18,9 @@ from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import Outcome
-from ltps.flow.interfaces import ChunkCounts, Flows, Payload, PayloadHandler
-from ltps.link.burst import BASE_MTU
-from ltps.link.endpoint import Endpoint
-from ltps.link.interfaces import ChunkBatch, Message, Peer, PeerId
+from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
+from ltps.link.interfaces import Message, Peer, PeerId
+from ltps.link.simulated import SimulatedEndpoint
 from ltps.link.transport.host_network import Channel, HostNetwork
 from ltps.logs.base import Event
 from ltps.logs.control_events import ProcessStarted
@@ -29,12 +28,10 @@ from ltps.logs.event_log import LogClosed
 from ltps.logs.link_events import ProcessStalled
 from ltps.server.node import ServerNode
 from ltps.simulation.disk import ProcessKilled
-from ltps.simulation.network import SimulatedNetwork, Socket
+from ltps.simulation.host_channel import SimulatedArena
+from ltps.simulation.network import Burst, SimulatedNetwork, Socket
 from ltps.simulation.scheduler import HostClock, Scheduler
 from ltps.worker.node import WorkerNode
-
-if TYPE_CHECKING:
-    from ltps.flow.simulated import SimulatedFlows
 
 T = TypeVar("T")
 
@@ -79,12 +76,11 @@ class SimulatedProcess:
         self.outcome: Outcome | None = None
         self.is_alive = True
         capacity = environment.receive_capacity
-        self.endpoint = Endpoint(
+        self.endpoint = SimulatedEndpoint(
             environment.config, peer.peer_id, self, capacity, lambda: self._socket.overflow_count
         )
-        self.host_network = HostNetwork(self)
+        self.host_network = HostNetwork(self, SimulatedArena())
         self.host_network.node = self
-        self._flows: SimulatedFlows | None = None
         self._environment = environment
         self._scheduler = environment.scheduler
         self._clock = clock
@@ -105,23 +101,12 @@ class SimulatedProcess:
         return isinstance(self.node, Coordinator) and self.node.job is None
 
     @property
-    def network(self) -> Endpoint:
+    def network(self) -> SimulatedEndpoint:
         return self.endpoint
 
     @property
     def is_paused(self) -> bool:
         return self._scheduler.now < self._resume_time
-
-    def open_flows(self) -> Flows:
-        """Carry payloads too, which `node` must handle."""
-        from ltps.flow.simulated import SimulatedFlows  # Other runs need not load its kernels.
-
-        config, socket = self._environment.config, self._socket
-        capacity = socket.capacity * BASE_MTU
-        site = socket.owner.site
-        self._flows = SimulatedFlows(config, b"secret", self.peer_id, site, self, capacity)
-        self.endpoint.list_flow_backlog = self._flows.list_backlogged_peers
-        return self._flows
 
     def add_channel(self, channel: Channel, remote: "SimulatedProcess") -> None:
         """Use `channel` until `remote` exits."""
@@ -202,18 +187,13 @@ class SimulatedProcess:
     def _close(self) -> None:
         self.is_alive = False
         del self._environment.network.sockets[self._socket.owner.address]
-        if self._flows:
-            self._flows.close()
+        self.endpoint.close()
         for callback in self._exit_callbacks:
             callback()
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         if not self.outcome:
             self.node.handle_message(source, message, now)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if not self.outcome:
-            self.node.handle_chunks(source, chunks, now)
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
@@ -245,41 +225,29 @@ class SimulatedProcess:
     def _run_iteration(self, now: float) -> None:
         bursts = self._socket.take_bursts()
         for burst in bursts:
-            self.endpoint.receive_burst(burst, self, now)
-        datagrams, self._socket.flow_datagrams = self._socket.flow_datagrams, []
-        if self._flows and datagrams:
-            self._flows.receive_datagrams(datagrams, self, now)
+            self.endpoint.receive_datagrams(*burst, now)
+        self.endpoint.deliver_inputs(self, now)
         for _ in range(0 if self.outcome else len(self._callbacks)):
             self._callbacks.popleft()(now)
         timer = math.inf if self.outcome else self.host_network.poll(now)
-        timer = min(timer, self._exit_time, self.endpoint.poll(now))
-        for burst in self.endpoint.take_bursts():
+        runs, link_timer = self.endpoint.take_datagrams(now)
+        timer = min(timer, self._exit_time, link_timer)
+        for remote, datagrams in runs:
+            burst = Burst(remote.peer_id, remote.address, datagrams)
             self._environment.network.send_burst(self._socket, burst)
-        if self._flows:
-            runs, flow_timer = self._flows.take_datagrams(now)
-            timer = min(timer, flow_timer)
-            for peer, run in runs:
-                self._environment.network.send_flow_datagrams(self._socket, peer.address, run)
-        if self.outcome and (now >= self._exit_time or not self._has_undelivered_data()):
+        if self.outcome and (now >= self._exit_time or not self.endpoint.has_undelivered_data()):
             self._emit_counters()
             self.emit(LogClosed())
             self._close()
             return
         if self._scheduler.now >= self._counter_time:
             self._emit_counters()
-        is_busy = timer <= now and not (bursts or datagrams)
+        is_busy = timer <= now and not bursts
         self._busy_iteration_count = self._busy_iteration_count + 1 if is_busy else 0
         if self._busy_iteration_count > MAX_BUSY_ITERATION_COUNT:
             raise BusyLoopError(f"{self.name} ran {MAX_BUSY_ITERATION_COUNT} times without waiting")
         self._request_iteration(max(0.0, timer - now) / self._clock.rate)
 
-    def _has_undelivered_data(self) -> bool:
-        has_payloads = self._flows is not None and self._flows.has_undelivered_payloads()
-        return has_payloads or self.endpoint.has_undelivered_messages()
-
     def _emit_counters(self) -> None:
         self._counter_time = self._scheduler.now + COUNTER_INTERVAL_S
-        counters = self.endpoint.collect_counters()
-        if self._flows:
-            self._flows.add_counters(counters)
-        self.emit(counters)
+        self.emit(self.endpoint.collect_counters())

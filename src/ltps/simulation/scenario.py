@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from ltps.config.schema import JobConfig
-from ltps.link.endpoint import STOCK_RECEIVE_CAPACITY
+from ltps.link.simulated import STOCK_RECEIVE_CAPACITY
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation.workload import WorkloadOptions
 

@@ -21,7 +21,6 @@ from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.interfaces import (
-    ChunkBatch,
     DataPlaneMessage,
     Message,
     NodeContext,
@@ -459,9 +458,6 @@ class WorkerNode:
             self._follow_assignment()
         elif self._data_plane:
             self._data_plane.handle_message(source, message)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        pass
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float

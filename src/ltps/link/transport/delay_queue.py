@@ -5,10 +5,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ltps.link.burst import MAX_BATCH_SIZE
 from ltps.link.compilation import Bytes, Record, Words, jitable
-from ltps.link.transport.datagram_sender import OutgoingDatagram
+from ltps.link.protocol.state import MAX_OUTPUT_COUNT
 from ltps.link.transport.fault_kernel import MAX_DELIVERY_COUNT, FaultArrays
+
+
+class DelayedDatagram(Record):
+    address: int
+    datagram_size: int
+    release_time: float
+    may_use_gso: bool
 
 
 class QueueState(Record):
@@ -20,25 +26,24 @@ class DelayQueue(NamedTuple):
     state: np.ndarray
     rows: Bytes
     datagrams: np.ndarray
-    """`queue_time` is the release time."""
     sequence_numbers: Words
     heap: Words
     """The rows in use, followed by the free ones."""
 
 
 def create_delay_queue(row_size: int) -> DelayQueue:
-    rows, datagrams = np.empty((0, row_size), np.uint8), OutgoingDatagram.create_array(0)
+    rows, datagrams = np.empty((0, row_size), np.uint8), DelayedDatagram.create_array(0)
     return DelayQueue(QueueState.create_array(1), rows, datagrams, np.arange(0), np.arange(0))
 
 
 def grow_delay_queue(queue: DelayQueue) -> DelayQueue:
     count = len(queue.rows)
-    rows = np.empty((2 * max(count, MAX_BATCH_SIZE), queue.rows.shape[1]), np.uint8)
+    rows = np.empty((2 * max(count, MAX_OUTPUT_COUNT), queue.rows.shape[1]), np.uint8)
     rows[:count] = queue.rows
     return DelayQueue(
         queue.state,
         rows,
-        OutgoingDatagram.resize_array(queue.datagrams, len(rows)),
+        DelayedDatagram.resize_array(queue.datagrams, len(rows)),
         np.pad(queue.sequence_numbers, (0, len(rows) - count)),
         np.concatenate([queue.heap, np.arange(count, len(rows))]),
     )
@@ -49,18 +54,20 @@ def has_room_for_batch(queue: DelayQueue, faults: FaultArrays) -> bool:
     copy_count = min(len(faults.rules), 1)
     for index in range(len(faults.rules)):
         copy_count = min(copy_count << (faults.rules[index].duplicate > 0), MAX_DELIVERY_COUNT)
-    return queue.state[0].datagram_count + copy_count * MAX_BATCH_SIZE <= len(queue.heap)
+    return queue.state[0].datagram_count + copy_count * MAX_OUTPUT_COUNT <= len(queue.heap)
 
 
 @jitable
 def _get_key(queue: DelayQueue, position: int) -> tuple[float, int]:
     row = queue.heap[position]
-    return queue.datagrams[row].queue_time, queue.sequence_numbers[row]
+    return queue.datagrams[row].release_time, queue.sequence_numbers[row]
 
 
 @jitable
 def get_release_time(queue: DelayQueue) -> float:
-    return queue.datagrams[queue.heap[0]].queue_time if queue.state[0].datagram_count else math.inf
+    return (
+        queue.datagrams[queue.heap[0]].release_time if queue.state[0].datagram_count else math.inf
+    )
 
 
 @jitable
@@ -68,7 +75,7 @@ def push_row(queue: DelayQueue, release_time: float) -> int:
     """Return a row for the caller to fill."""
     state, heap = queue.state[0], queue.heap
     position, row = state.datagram_count, heap[state.datagram_count]
-    queue.datagrams[row].queue_time = release_time
+    queue.datagrams[row].release_time = release_time
     queue.sequence_numbers[row] = state.sequence_number
     state.datagram_count += 1
     state.sequence_number += 1

@@ -8,21 +8,17 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import TYPE_CHECKING, TypeVar, cast
+from typing import TypeVar
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
-from ltps.link.interfaces import Address, ChunkBatch, Message, Node, Peer, PeerId
-from ltps.link.receive_history import UNDELAYED_PEER_COUNT
-from ltps.link.transport.datagram_socket import DEFAULT_BUFFER_SIZE, DatagramSocket
+from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.interfaces import Address, Message, Node, Peer, PeerId
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.stalls import StallDetector
 from ltps.link.transport.time_slice import request_short_time_slice
+from ltps.link.transport.udp_endpoint import DEFAULT_BUFFER_SIZE, UdpEndpoint
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import TransportCounters
-
-if TYPE_CHECKING:
-    from ltps.flow.flow_socket import FlowSocket
 
 T = TypeVar("T")
 
@@ -32,10 +28,6 @@ _MAX_WAIT_S = 0.25
 _LINGER_S = 0.3
 _LINGER_POLL_INTERVAL_S = 0.002
 _MIN_IO_THREAD_CPU_COUNT = 3
-_MIN_READER_THREAD_RATE = 60_000
-"""Datagrams per second. Below this, a reader thread's wake-ups cost more than the work it takes."""
-_RATE_INTERVAL_S = 0.25
-_COORDINATOR_BATCH_INTERVAL_S = 0.02
 _GIL_SWITCH_INTERVAL_S = 0.0005
 """Python's default of 5 ms would delay every acknowledgment while the script runs bytecode."""
 
@@ -64,9 +56,6 @@ class _DiscardingNode:
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         pass
 
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        pass
-
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
     ) -> None:
@@ -89,47 +78,29 @@ class EventLoop:
         *,
         buffer_size: int = DEFAULT_BUFFER_SIZE,
     ) -> None:
-        self._socket = DatagramSocket(config, secret, bind_address, events, buffer_size)
-        self.address, self.network = self._socket.address, self._socket.network
-        self.wakeup_descriptor = self._socket.wakeup.descriptor
-        self.executor = ThreadExecutor(self.call_soon)
         self.faults = faults or FaultInjector()
-        self.flows: FlowSocket | None = None
-        self._flow_settings = config, secret, buffer_size
-        self._start_time = time.monotonic()
+        self.network = UdpEndpoint(config, secret, bind_address, events, self.faults, buffer_size)
+        self.address = self.network.address
+        self.executor = ThreadExecutor(self.call_soon)
         self._events = events
         self._callbacks: deque[Callable[[float], object]] = deque()
         self._is_stopping = False
         self._has_chosen_threads = False
-        self._rate_sample: tuple[float, int] | None = None
-        """A time and the received datagram count, while a reader thread may still be started."""
-
-    def open_flows(self, site: str) -> "FlowSocket":
-        """Carry payloads on the same port. Call it before `run`, whose node must handle them."""
-        from ltps.flow.flow_socket import FlowSocket  # Other processes need not load its kernels.
-
-        config, secret, buffer_size = self._flow_settings
-        self.flows = FlowSocket(
-            config, secret, site, self._socket, self.faults, self._events, buffer_size
-        )
-        return self.flows
 
     def call_soon(self, callback: Callable[[float], object]) -> None:
         """Run `callback(now)` on the loop's thread. Safe in other threads and signal handlers."""
         self._callbacks.append(callback)
-        self._socket.wakeup.add_count(1)
+        self.network.wakeup.add_count(1)
 
     def stop(self) -> None:
         """Make `run` return. Safe in other threads and signal handlers."""
         self._is_stopping = True
-        self._socket.wakeup.add_count(1)
+        self.network.wakeup.add_count(1)
 
     def close(self) -> None:
         """Release the port and the executor's thread. `run` must have returned."""
         self.executor.shutdown()
-        if self.flows:
-            self.flows.close()
-        self._socket.close()
+        self.network.close()
 
     def run(self, node: Node) -> None:
         """Run `node` until `stop`, then try briefly to deliver the queued messages."""
@@ -147,22 +118,16 @@ class EventLoop:
                 self._run_iteration(node, 0.0)
             self._run_iteration(_DiscardingNode(), 0.0)
             end_time = time.monotonic() + _LINGER_S
-            while self._has_undelivered_data() and (now := time.monotonic()) < end_time:
+            while self.network.has_undelivered_data() and (now := time.monotonic()) < end_time:
                 self._run_iteration(_DiscardingNode(), now + _LINGER_POLL_INTERVAL_S)
         finally:
             self._stalls.close()
-            if self.flows:
-                self.flows.stop_thread()
-            self._socket.wait_until_sent()
+            self.network.stop_thread()
             self._is_stopping = False
             self._events.emit(self.collect_counters())
 
     def collect_counters(self) -> TransportCounters:
         counters = self.network.collect_counters()
-        counters.rejected_datagram_count += self._socket.get_rejected_count()
-        if self.flows:
-            self.flows.add_counters(counters)
-        counters.fault_counts = dict(self.faults.counts)
         counters.cpu_s = time.process_time()
         counters.max_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
         return counters
@@ -171,32 +136,12 @@ class EventLoop:
         """Send what is queued, wait for input until `timer`, and return the node's next timer."""
         if not self._has_chosen_threads and self.network.identity is not None:
             self._choose_threads(self.network.identity)
-        if self._rate_sample and self._needs_reader_thread(*self._rate_sample):
-            self._rate_sample = None
-            self._socket.start_reader_thread()
-        if self.flows:
-            input_time = self._exchange_payloads(self.flows, node, timer)
-        else:
-            input_time = self._socket.exchange_datagrams(node, self.faults, timer)
+        input_time = self.network.exchange_datagrams(node, timer)
         for _ in range(len(self._callbacks)):
             self._callbacks.popleft()(time.monotonic())
         timer = node.poll(time.monotonic())
         self._stalls.record_iteration(input_time)
         return timer
-
-    def _exchange_payloads(self, flows: "FlowSocket", node: Node, timer: float) -> float:
-        """The flows' kernel does the waiting, and the link's runs only when it has work."""
-        link_timer = self._socket.get_timer()
-        handler = cast(PayloadHandler, node)
-        input_time, has_link_input = flows.exchange_datagrams(handler, min(timer, link_timer))
-        if has_link_input or input_time >= link_timer:
-            self._socket.exchange_datagrams(node, self.faults, 0.0)
-        self.network.busy_time = input_time - self._start_time - flows.get_idle_time()
-        return input_time
-
-    def _has_undelivered_data(self) -> bool:
-        has_payloads = self.flows is not None and self.flows.has_undelivered_payloads()
-        return has_payloads or self.network.has_undelivered_messages()
 
     def _choose_threads(self, identity: Peer) -> None:
         """Offload a server's or relay's I/O. A worker computes in another thread already."""
@@ -204,19 +149,6 @@ class EventLoop:
         if identity.role in ("server", "relay", "worker"):
             request_short_time_slice()
         has_enough_cpus = len(os.sched_getaffinity(0)) >= _MIN_IO_THREAD_CPU_COUNT
-        if identity.role in ("server", "relay") and has_enough_cpus and self.flows:
-            self.flows.enable_thread()
-        elif identity.role in ("server", "relay") and has_enough_cpus:
-            self._socket.start_sender_thread()
-            self._rate_sample = time.monotonic(), 0
-        elif identity.role == "coordinator":
-            self._socket.set_quiet_interval(_COORDINATOR_BATCH_INTERVAL_S)
-
-    def _needs_reader_thread(self, sample_time: float, sample_count: int) -> bool:
-        if self.network.peer_count > UNDELAYED_PEER_COUNT:  # Their credit needs the thread's ring.
-            return True
-        if (now := time.monotonic()) < sample_time + _RATE_INTERVAL_S:
-            return False
-        count, _ = self.network.get_receive_counts()
-        self._rate_sample = now, count
-        return count - sample_count > _MIN_READER_THREAD_RATE * (now - sample_time)
+        if identity.role in ("server", "relay") and has_enough_cpus:
+            self.network.enable_thread()
+        self.network.is_batching = identity.role == "coordinator"

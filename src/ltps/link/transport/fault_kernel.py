@@ -5,8 +5,8 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from ltps.link.burst import IP_UDP_HEADER_SIZE
 from ltps.link.compilation import Bytes, Record, Words, jitable
+from ltps.link.protocol.wire import IP_UDP_HEADER_SIZE
 
 COUNTER_NAMES = (
     *("offered", "overflowed", "dropped", "duplicated"),

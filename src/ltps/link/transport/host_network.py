@@ -1,27 +1,27 @@
-"""A `Network` that reaches some processes of its host through shared memory."""
+"""Connects a relay and its workers through shared memory."""
 
 import functools
 import hmac
 import os
 import socket
+import struct
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol, cast
 
-from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
-from ltps.link.interfaces import ChunkBatch, Message, Network, Node, Peer, PeerId, Priority
+import numpy as np
+
+from ltps.flow.interfaces import ChunkCounts, PartialPayload, Payload, PayloadHandler
+from ltps.link.interfaces import Message, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
-from ltps.link.transport.shared_memory import (
-    LocalPayload,
-    ReceivedRecord,
-    SentCallback,
-    SharedMemoryChannel,
-    read_credentials,
-)
-from ltps.link.transport.time_slice import request_short_time_slice
+from ltps.link.transport.payload_arena import PayloadArena
+from ltps.link.transport.shared_memory import MESSAGE_TAG, SharedMemoryChannel
 
 _RETRY_INTERVAL_S = 0.01
 _NONCE_SIZE = 32
+_CREDENTIALS = struct.Struct("iII")
+"""A process id, a user id and a group id."""
 _LOCAL_COUNTS = ChunkCounts(chunk_count=1, lost_count=0)
 
 
@@ -42,7 +42,8 @@ def authenticate_peer(connection: socket.socket, secret: bytes, is_listener: boo
     def compute_proof(is_from_listener: bool, challenge: bytes) -> bytes:
         return hmac.digest(secret, b"relay socket %d" % is_from_listener + challenge, "sha256")
 
-    if (user_id := read_credentials(connection)[1]) != os.geteuid():
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    if (user_id := _CREDENTIALS.unpack(credentials)[1]) != os.geteuid():
         raise ConnectionError(f"the process at the socket's other end has user id {user_id}")
     nonce = os.urandom(_NONCE_SIZE)
     connection.send(nonce)
@@ -54,7 +55,7 @@ def authenticate_peer(connection: socket.socket, secret: bytes, is_listener: boo
 
 class Loop(Protocol):
     @property
-    def network(self) -> Network: ...
+    def network(self) -> Any: ...
     def call_soon(self, function: Callable[[float], None], /) -> None: ...
 
 
@@ -64,26 +65,36 @@ class Channel(Protocol):
     peer_id: PeerId
 
     @property
-    def has_work(self) -> bool: ...
+    def has_input(self) -> bool: ...
     def close_socket(self) -> None: ...
-    def queue_message(self, data: bytes) -> None: ...
-    def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None: ...
-    def write_records(self) -> list[Callable[[], None]]: ...
-    def read_records(self) -> Iterator[ReceivedRecord]: ...
+    def queue_payload(self, tag: int, payload: Payload) -> None: ...
+    def read_payloads(self) -> Iterator[tuple[int, Payload]]: ...
     def send_descriptors(self) -> bool: ...
 
 
-class HostNetwork:
-    """It is also the `Node` that the event loop runs, in front of `node`."""
+class Arena(Protocol):
+    """See `PayloadArena`."""
 
-    def __init__(
-        self,
-        loop: Loop,
-        open_channel: Callable[[socket.socket, PeerId], SharedMemoryChannel] = SharedMemoryChannel,
-    ) -> None:
-        self._open_channel = open_channel
+    def allocate_payload(self, size: int) -> Payload: ...
+    def find_offset(self, payload: Payload) -> int | None: ...
+
+
+class HostNetwork:
+    """A `Network` and `Flows` that leave all peers without a channel to the loop's endpoint.
+
+    A local peer's payloads are accepted from its connection to its exit. They arrive whole and in
+    order with its messages, and ignore `priority`. Memory that is allocated for one local peer can
+    be sent to all of them without a copy.
+
+    It is also the `Node` that the event loop runs, in front of `node`.
+    """
+
+    def __init__(self, loop: Loop, arena: Arena) -> None:
         self._loop = loop
         self._endpoint = loop.network
+        self._arena = arena
+        self._copies: dict[int, Payload] = {}
+        """By the id of a live payload from other memory, which is thus copied only once."""
         self.channels: dict[PeerId, Channel] = {}
         self._exited_peers: set[PeerId] = set()
         self.is_accepting = True
@@ -105,8 +116,7 @@ class HostNetwork:
             connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             connection.connect(address)
             try:
-                authenticate_peer(connection, secret, is_listener=False)
-                channel = self._open_channel(connection, self._endpoint.peer_id)
+                channel = self._open_channel(connection, secret, is_listener=False)
             except ConnectionError:
                 connection.close()
                 continue
@@ -119,8 +129,7 @@ class HostNetwork:
     def accept_peers(self, listener: socket.socket, secret: bytes) -> None:
         def serve_connection(connection: socket.socket) -> None:
             try:
-                authenticate_peer(connection, secret, is_listener=True)
-                channel = self._open_channel(connection, self._endpoint.peer_id)
+                channel = self._open_channel(connection, secret, is_listener=True)
             except ConnectionError:
                 connection.close()
             else:
@@ -137,11 +146,15 @@ class HostNetwork:
 
         threading.Thread(target=accept_connections, daemon=True).start()
 
+    def _open_channel(
+        self, connection: socket.socket, secret: bytes, is_listener: bool
+    ) -> SharedMemoryChannel:
+        authenticate_peer(connection, secret, is_listener)
+        arena, wakeup = cast(PayloadArena, self._arena), self._endpoint.wakeup.descriptor
+        return SharedMemoryChannel(connection, self._endpoint.peer_id, arena, wakeup)
+
     def _watch_channel(self, channel: SharedMemoryChannel) -> None:
-        request_short_time_slice()
-        while channel.wait_for_input():
-            if channel.has_work:
-                self._loop.call_soon(lambda _: None)  # The loop then calls `poll`.
+        channel.wait_for_exit()
         self._loop.call_soon(functools.partial(self.remove_channel, channel))
 
     def add_channel(self, channel: Channel, now: float) -> None:
@@ -149,7 +162,7 @@ class HostNetwork:
         self.on_connect(channel.peer_id)
 
     def remove_channel(self, channel: Channel, now: float) -> None:
-        self._deliver_records(channel, now)
+        self._deliver_payloads(channel, now)
         self._exited_peers.add(channel.peer_id)
         self.channels.pop(channel.peer_id).close_socket()
         self.on_exit(channel.peer_id)
@@ -162,48 +175,67 @@ class HostNetwork:
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
         if channel := self.channels.get(peer_id):
-            channel.queue_message(encode_message(message))
+            data = np.frombuffer(encode_message(message), np.uint8)
+            channel.queue_payload(MESSAGE_TAG, self._copy_to_arena(data))
         elif peer_id not in self._exited_peers:
             self._endpoint.send_message(peer_id, message, priority)
 
-    def send_chunks(
-        self, peer_id: PeerId, chunks: ChunkBatch, priority: Priority, **options: Any
-    ) -> None:
+    def accept_payloads(self, peer_id: PeerId) -> None:
+        if not self.is_local_peer(peer_id):
+            self._endpoint.accept_payloads(peer_id)
+
+    def allocate_payload(self, peer_id: PeerId, size: int) -> Payload:
+        if self.is_local_peer(peer_id):
+            return self._arena.allocate_payload(size)
+        return self._endpoint.allocate_payload(peer_id, size)
+
+    def send_payload(self, peer_id: PeerId, tag: int, payload: Payload, priority: int) -> None:
         if channel := self.channels.get(peer_id):
-            channel.queue_chunks(chunks, options.get("on_sent"))
+            channel.queue_payload(tag, self._share_payload(payload))
         elif peer_id not in self._exited_peers:
-            self._endpoint.send_chunks(peer_id, chunks, priority, **options)
+            self._endpoint.send_payload(peer_id, tag, payload, priority)
+
+    def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
+        if self.is_local_peer(peer_id):
+            return None
+        return self._endpoint.get_partial_payload(peer_id, tag)
+
+    def get_round_trip_time(self, peer_id: PeerId) -> float:
+        return 0.0 if self.is_local_peer(peer_id) else self._endpoint.get_round_trip_time(peer_id)
+
+    def _share_payload(self, payload: Payload) -> Payload:
+        if self._arena.find_offset(payload) is not None:
+            return payload
+        if id(payload) not in self._copies:
+            self._copies[id(payload)] = self._copy_to_arena(payload)
+            weakref.finalize(payload, self._copies.pop, id(payload)).atexit = False
+        return self._copies[id(payload)]
+
+    def _copy_to_arena(self, data: Payload) -> Payload:
+        copy = self._arena.allocate_payload(len(data))
+        copy[:] = data
+        return copy
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         self.node.handle_message(source, message, now)
-
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        self.node.handle_chunks(source, chunks, now)
 
     def handle_payload(
         self, source: PeerId, tag: int, payload: Payload, counts: ChunkCounts, now: float
     ) -> None:
         cast(PayloadHandler, self.node).handle_payload(source, tag, payload, counts, now)
 
-    def _deliver_records(self, channel: Channel, now: float) -> None:
-        for item in channel.read_records():
-            if isinstance(item, bytes):
-                self.node.handle_message(channel.peer_id, decode_message(item), now)
-            elif isinstance(item, LocalPayload):
-                self.handle_payload(channel.peer_id, item.tag, item.payload, _LOCAL_COUNTS, now)
+    def _deliver_payloads(self, channel: Channel, now: float) -> None:
+        for tag, payload in channel.read_payloads():
+            if tag == MESSAGE_TAG:
+                self.node.handle_message(channel.peer_id, decode_message(payload.data), now)
             else:
-                self.node.handle_chunks(channel.peer_id, item, now)
+                self.handle_payload(channel.peer_id, tag, payload, _LOCAL_COUNTS, now)
 
     def poll(self, now: float) -> float:
         for channel in self.channels.values():
-            if channel.has_work:
-                self._deliver_records(channel, now)
+            if channel.has_input:
+                self._deliver_payloads(channel, now)
         timer = self.node.poll(now)
-        while callbacks := [
-            item for each in self.channels.values() for item in each.write_records()
-        ]:
-            for on_sent in callbacks:
-                on_sent()
         for channel in self.channels.values():
             if not channel.send_descriptors():
                 timer = min(timer, now + _RETRY_INTERVAL_S)

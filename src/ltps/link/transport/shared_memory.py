@@ -1,208 +1,131 @@
-"""A reliable, ordered channel between two processes of one host.
+"""A reliable, ordered channel between two processes of one host, which passes arrays by reference.
 
-Each direction has a few slots of shared memory. The writer fills one with records at a time, and
-the reader releases it once no array refers to it. A Unix socket carries the descriptors of records
-and of released slots: it wakes the reader, orders the memory accesses, and reveals the peer's exit.
+Each process maps the other's arena. A Unix socket carries the descriptors of arrays and of their
+releases: it orders the memory accesses, and reveals the peer's exit. The writer wakes the reader's
+event loop through that loop's eventfd, so no thread stands between them. It also counts its packets
+in shared memory, so an idle channel costs no system call.
 """
 
-import ctypes
-import mmap
 import os
-import platform
+import select
 import socket
 import struct
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator
 
 import numpy as np
 
 from ltps.flow.interfaces import Payload
-from ltps.link.interfaces import ChunkBatch, PeerId
+from ltps.link.interfaces import PeerId
+from ltps.link.transport.event_counter import add_count
+from ltps.link.transport.payload_arena import ArenaMapping, PayloadArena
 
-SLOT_SIZE = MAX_RECORD_SIZE = 1 << 20
-SLOT_COUNT = 8
-_MAX_LENT_SLOT_COUNT = SLOT_COUNT - 2
-"""The reader copies the records of further slots, so that the writer never waits for its caller."""
-_MEMORY_SIZE = SLOT_COUNT * SLOT_SIZE
-_MAP_FLAGS = mmap.MAP_SHARED | mmap.MAP_POPULATE
-_ALIGNMENT = 64
-DESCRIPTOR = struct.Struct("<qqqq")
-"""An offset, and the chunk count and row size; `_MESSAGE` and its size; or `_RELEASE` and 0.
-
-The last field is the tag of a payload, which only a `PayloadChannel` carries.
-Records of the kind `_FRAGMENT` precede the last part of a message that is larger than a slot.
-"""
-_MESSAGE, _RELEASE, _FRAGMENT = 0, -1, -2
-MAX_PACKET_SIZE = 256 * DESCRIPTOR.size
-_MEMFD_CREATE_NUMBERS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
-_MFD_CLOEXEC = 1
-
-
-@dataclass(frozen=True, slots=True)
-class LocalPayload:
-    tag: int
-    payload: Payload
-
-
-SentCallback = Callable[[], None] | None
-Record = tuple[int, bytes] | ChunkBatch | LocalPayload
-ReceivedRecord = bytes | ChunkBatch | LocalPayload
-
-
-def create_memory_file() -> int:
-    """A Python that was built for glibc 2.17, as conda-forge's is, lacks `os.memfd_create`."""
-    number, flags = map(ctypes.c_long, (_MEMFD_CREATE_NUMBERS[platform.machine()], _MFD_CLOEXEC))
-    descriptor = ctypes.CDLL(None, use_errno=True).syscall(number, b"ltps-channel", flags)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), f"memfd_create: {os.strerror(ctypes.get_errno())}")
-    return descriptor
-
-
-def _map_chunks(data: np.ndarray, chunk_count: int, row_size: int) -> ChunkBatch:
-    start = 4 * chunk_count
-    payloads = data[start : start + chunk_count * row_size].reshape(chunk_count, row_size)
-    return ChunkBatch(payloads, data[:start].view(np.int32), is_local=True)
-
-
-def read_credentials(connection: socket.socket) -> tuple[int, int, int]:
-    """Return the process id, user id and group id of the process at the other end."""
-    return struct.unpack("iII", connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+MESSAGE_TAG = -1
+_RELEASE_TAG = -2
+_DESCRIPTOR = struct.Struct("<qqq")
+"""A tag, an offset and a size. A release has the array's sequence number in place of an offset."""
+_MAX_PACKET_SIZE = 256 * _DESCRIPTOR.size
+_GREETING = struct.Struct("<16sq")
+"""The peer id, and the offset of the packet counter."""
 
 
 class SharedMemoryChannel:
-    def __init__(self, connection: socket.socket, local_id: PeerId) -> None:
-        """Exchange memory with the process at the other end, or raise ConnectionError."""
-        self._connection = connection
-        with open(create_memory_file(), "wb") as file:
-            file.truncate(_MEMORY_SIZE)
-            memory = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
-            self._output: np.ndarray = np.ndarray(_MEMORY_SIZE, np.uint8, memory)
-            socket.send_fds(connection, [local_id], [file.fileno()])
-        self.peer_id, file_descriptors, _, _ = socket.recv_fds(connection, len(local_id), 1)
-        if not file_descriptors:
+    def __init__(
+        self, connection: socket.socket, local_id: PeerId, arena: PayloadArena, wakeup: int
+    ) -> None:
+        """Exchange memory with the process at the other end, or raise ConnectionError.
+
+        `wakeup` is the eventfd that ends the wait of this process's event loop.
+        """
+        self._connection, self._arena = connection, arena
+        counter = arena.allocate_payload(8)
+        self._sent_packet_count = counter.view(np.int64).data
+        self._sent_packet_count[0] = self._read_packet_count = 0
+        greeting = _GREETING.pack(local_id, arena.find_offset(counter))
+        socket.send_fds(connection, [greeting], [arena.mapping.descriptor, wakeup])
+        greeting, descriptors, _, _ = socket.recv_fds(connection, _GREETING.size, 2)
+        if not descriptors:
             raise ConnectionError("the process at the socket's other end has exited")
-        with open(file_descriptors[0], "rb") as file:
-            self._input = mmap.mmap(file.fileno(), _MEMORY_SIZE, _MAP_FLAGS)
-        self._queue: deque[tuple[Record, SentCallback]] = deque()
-        self._free_offsets = list(range(0, _MEMORY_SIZE, SLOT_SIZE))
-        self._write_offset = self._write_stop = 0
+        for descriptor in descriptors:
+            os.set_inheritable(descriptor, False)
+        self._peer_arena, self._peer_wakeup = ArenaMapping(descriptors[0]), descriptors[1]
+        weakref.finalize(self, os.close, self._peer_wakeup).atexit = False
+        self.peer_id, counter_offset = _GREETING.unpack(greeting)
+        self._peer_packet_count = self._peer_arena.map_array(counter_offset, 8).view(np.int64).data
+        self._has_peer_exited = False
         self._unsent_descriptors = bytearray()
-        self._received_descriptors: deque[tuple[int, ...]] = deque()
-        self._fragments: list[bytes] = []
-        self._input_slot: np.ndarray | None = None
-        """Every view of the slot that is being read has this array as its base."""
-        self._unreleased_slot_count = 0
-        self._released_offsets: deque[int] = deque()
-        """Appended by whichever thread drops the last view of a slot."""
+        self._lent_payloads: dict[int, Payload] = {}
+        """By sequence number: those that the peer has not released."""
+        self._sent_payload_count = self._received_payload_count = 0
+        self._released_numbers: deque[int] = deque()
+        """Appended by whichever thread drops the last view of a received payload."""
 
     def close_socket(self) -> None:
         self._connection.close()
+        self._lent_payloads.clear()
 
-    def wait_for_input(self) -> bool:
-        """Block until the peer has written or released a slot. Return False once it has exited.
-
-        This is the only method for another thread.
-        """
-        try:
-            data = self._connection.recv(MAX_PACKET_SIZE)
-        except OSError:
-            return False
-        self._received_descriptors.extend(DESCRIPTOR.iter_unpack(data))
-        return bool(data)
+    def wait_for_exit(self) -> None:
+        """Block until the peer has exited. This is the only method for another thread."""
+        poller = select.poll()
+        poller.register(self._connection, select.POLLRDHUP)
+        poller.poll()
+        self._has_peer_exited = True
 
     @property
-    def has_work(self) -> bool:
-        return bool(self._queue or self._received_descriptors)
+    def has_input(self) -> bool:
+        return self._peer_packet_count[0] > self._read_packet_count
 
-    def queue_message(self, data: bytes) -> None:
-        for stop in range(MAX_RECORD_SIZE, len(data) + MAX_RECORD_SIZE, MAX_RECORD_SIZE):
-            kind = _FRAGMENT if stop < len(data) else _MESSAGE
-            self._queue.append(((kind, data[stop - MAX_RECORD_SIZE : stop]), None))
+    def queue_payload(self, tag: int, payload: Payload) -> None:
+        """`payload` is in the arena."""
+        offset = self._arena.find_offset(payload)
+        self._unsent_descriptors += _DESCRIPTOR.pack(tag, offset, len(payload))
+        self._lent_payloads[self._sent_payload_count] = payload
+        self._sent_payload_count += 1
 
-    def queue_chunks(self, chunks: ChunkBatch, on_sent: SentCallback) -> None:
-        count = MAX_RECORD_SIZE // (4 + chunks.payloads.shape[1])
-        for start in range(0, len(chunks), count):
-            is_last = start + count >= len(chunks)
-            self._queue.append((chunks[start : start + count], on_sent if is_last else None))
-
-    def write_records(self) -> list[Callable[[], None]]:
-        """Write what fits in the slots, and return the callbacks of the completed transfers."""
-        callbacks = []
-        while self._queue and self._write_record(self._queue[0][0]):
-            if on_sent := self._queue.popleft()[1]:
-                callbacks.append(on_sent)
-        return callbacks
-
-    def _write_record(self, item: Record) -> bool:
-        if isinstance(item, LocalPayload):
-            raise TypeError("only a PayloadChannel carries payloads")
-        if isinstance(item, tuple):
-            shape, size = (item[0], len(item[1])), len(item[1])
-        else:
-            shape, size = item.payloads.shape, item.payloads.nbytes + item.lengths.nbytes
-        if self._write_offset + size > self._write_stop:
-            if not self._free_offsets:
-                return False
-            self._write_offset = self._free_offsets.pop()
-            self._write_stop = self._write_offset + SLOT_SIZE
-        data = self._output[self._write_offset :][:size]
-        if isinstance(item, tuple):
-            data.data[:] = item[1]
-        else:
-            target = _map_chunks(data, *shape)
-            target.payloads[:], target.lengths[:] = item.payloads, item.lengths
-        self._unsent_descriptors += DESCRIPTOR.pack(self._write_offset, *shape, 0)
-        self._write_offset += size + -size % _ALIGNMENT
-        return True
-
-    def read_records(self) -> Iterator[ReceivedRecord]:
-        """Yield the new messages and chunks."""
-        while self._received_descriptors:
-            if (record := self._read_record(*self._received_descriptors.popleft())) is not None:
-                yield record
-
-    def _read_record(self, offset: int, kind: int, size: int, tag: int) -> ReceivedRecord | None:
-        """A positive `kind` is a chunk count."""
-        if kind == _RELEASE:
-            self._free_offsets.append(offset)
-        elif kind == _FRAGMENT:
-            self._fragments.append(self._map_record(offset, size).tobytes())
-        elif kind == _MESSAGE:
-            fragments, self._fragments = self._fragments, []
-            return b"".join([*fragments, self._map_record(offset, size).tobytes()])
-        else:
-            return _map_chunks(self._map_record(offset, kind * (4 + size)), kind, size)
-        return None
-
-    def _map_record(self, offset: int, size: int) -> np.ndarray:
-        if self._input_slot is None or offset % SLOT_SIZE == 0:
-            self._input_slot = np.ndarray(SLOT_SIZE, np.uint8, self._input, offset)
-            weakref.finalize(self._input_slot, self._released_offsets.append, offset)
-            self._unreleased_slot_count += 1
-            self._queue_releases()
-        data = self._input_slot[offset % SLOT_SIZE :][:size]
-        return data if self._unreleased_slot_count <= _MAX_LENT_SLOT_COUNT else data.copy()
-
-    def _queue_releases(self) -> None:
-        while self._released_offsets:
-            offset = self._released_offsets.popleft()
-            self._unsent_descriptors += DESCRIPTOR.pack(offset, _RELEASE, 0, 0)
-            self._unreleased_slot_count -= 1
+    def read_payloads(self) -> Iterator[tuple[int, Payload]]:
+        """Yield the tags and arrays that have arrived."""
+        for tag, offset, size in _DESCRIPTOR.iter_unpack(self._read_packets()):
+            if tag == _RELEASE_TAG:
+                del self._lent_payloads[offset]
+                continue
+            payload, number = self._peer_arena.map_array(offset, size), self._received_payload_count
+            weakref.finalize(payload, self._released_numbers.append, number).atexit = False
+            self._received_payload_count += 1
+            yield tag, payload
 
     def send_descriptors(self) -> bool:
         """Wake the peer if it has anything to do. Return False if that must be tried again."""
-        self._queue_releases()
-        while packet := self._unsent_descriptors[:MAX_PACKET_SIZE]:
+        # The peer never waits for a release, so that alone does not wake it.
+        needs_wakeup = bool(self._unsent_descriptors)
+        while self._released_numbers:
+            number = self._released_numbers.popleft()
+            self._unsent_descriptors += _DESCRIPTOR.pack(_RELEASE_TAG, number, 0)
+        while packet := self._unsent_descriptors[:_MAX_PACKET_SIZE]:
             try:
-                self._send_packet(packet)
+                self._connection.send(packet, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+                self._sent_packet_count[0] += 1
             except BlockingIOError:
-                return False
-            except ConnectionError:  # `wait_for_input` reports the peer's exit.
+                break
+            except ConnectionError:  # `wait_for_exit` reports it.
                 pass
-            del self._unsent_descriptors[:MAX_PACKET_SIZE]
-        return True
+            del self._unsent_descriptors[:_MAX_PACKET_SIZE]
+        if needs_wakeup:
+            add_count(self._peer_wakeup, 1)
+        return not self._unsent_descriptors
 
-    def _send_packet(self, packet: bytearray) -> None:
-        self._connection.send(packet, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+    def _read_packets(self) -> bytes:
+        packets = []
+        # A peer that is killed may not have counted its last packet.
+        while self.has_input or self._has_peer_exited:
+            try:
+                packet = self._connection.recv(_MAX_PACKET_SIZE, socket.MSG_DONTWAIT)
+            except ConnectionResetError:  # The peer left packets unread; its own ones follow.
+                continue
+            except BlockingIOError:
+                break
+            if not packet:
+                break
+            self._read_packet_count += 1
+            packets.append(packet)
+        return b"".join(packets)

@@ -6,6 +6,7 @@ import struct
 import numpy as np
 from numpy.typing import NDArray
 
+from ltps.link.compilation import Words, jitable
 from ltps.link.interfaces import Address
 
 SOL_UDP = 17
@@ -16,8 +17,6 @@ SO_MEMINFO = 55
 IP_MTU_DISCOVER = 10
 IP_PMTUDISC_PROBE = 3
 MSG_DONTWAIT = 0x40
-MAX_GSO_SIZE = 65507
-MAX_GSO_SEGMENT_COUNT = 64
 
 # `struct mmsghdr` as 64-bit words.
 NAME, NAME_SIZE, IOVECS, IOVEC_COUNT, CONTROL, CONTROL_SIZE, FLAGS, TRANSFERRED_SIZE = range(8)
@@ -43,6 +42,19 @@ def pack_address(address: Address) -> int:
 def unpack_address(word: int) -> Address:
     _, port, host = _SOCKET_ADDRESS.unpack(word.to_bytes(8, "little", signed=True))
     return socket.inet_ntoa(host), port
+
+
+@jitable
+def parse_control_messages(control: Words, size: int) -> tuple[int, int]:
+    """Return the GRO segment size and the kernel's timestamp in ns, each 0 if absent."""
+    segment_size = timestamp_ns = word = 0
+    while 8 * (word + 2) < size:
+        if control[word + 1] == GRO_CONTROL_TYPE:
+            segment_size = control[word + 2] & 0xFFFF
+        elif control[word + 1] == TIMESTAMP_CONTROL_TYPE:
+            timestamp_ns = control[word + 2] * 1_000_000_000 + control[word + 3]
+        word += (control[word] + 7) // 8
+    return segment_size, timestamp_ns
 
 
 def get_row_pointers(array: np.ndarray) -> NDArray[np.int64]:

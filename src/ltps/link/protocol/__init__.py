@@ -1,0 +1,1 @@
+"""The datagram protocol, as Numba kernels without I/O."""

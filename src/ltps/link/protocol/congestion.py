@@ -1,0 +1,150 @@
+"""Paces each bottleneck, so that a process keeps a bounded number of bytes in its queue.
+
+A sender predicts the queue from its rate, and sends while the prediction is below its target. Each
+acknowledgment corrects the prediction with a one-way delay, and each round trip corrects the rate.
+Unlike a window, this is not slowed by a busy receiver or by the queue of the reverse direction.
+Random loss changes nothing. journal/flow-transport.md has the measurements.
+"""
+
+import math
+
+from ltps.link.compilation import jitable
+from ltps.link.protocol.overflow import QUEUE_SIZE, grow_queue_scale
+from ltps.link.protocol.state import Connection, Path, SentPacket
+
+INITIAL_LINK_RATE = 25e6
+"""Of all senders of a site link together."""
+INITIAL_LOCAL_RATE = 20e6
+_MIN_RATE = 10_000.0
+_COMPETING_SHARE = 0.45
+"""Of a link, what all senders together keep behind a queue that TCP fills."""
+_MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
+_RATE_GAIN = 0.4
+_DOUBLING_ROUND_COUNT = 16
+"""After so many rounds with an empty queue, the rate doubles in each."""
+_MIN_ROUND_S = 0.001
+_RATE_INTERVAL_S = 0.02
+_MIN_RTT_LIFETIME_S = 10.0
+_RECEIVER_STALL_S = 0.004
+"""A receiver's budget must hold what arrives while it does not read for this long."""
+_MAX_FEEDBACK_DELAY_S = 0.01
+_QUANTUM_S = 0.001
+
+
+@jitable
+def _get_target_delay(path: Path) -> float:
+    """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
+    delay = QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
+    noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
+    return max(delay, delay / 2 + noise_s)
+
+
+@jitable
+def _get_min_rate(path: Path) -> float:
+    """Return the rate that does not yield to delay. Alone, it cannot build a queue."""
+    flow_count = max(path.sender_count, path.local_peer_count)
+    return max(_COMPETING_SHARE * path.max_delivery_rate / flow_count, _MIN_RATE)
+
+
+@jitable
+def get_send_time(path: Path) -> float:
+    return max(path.drain_time - _get_target_delay(path), path.rate_limit_time)
+
+
+@jitable
+def get_quantum_size(path: Path) -> float:
+    return path.rate * min(_get_target_delay(path) * 0.3, _QUANTUM_S)
+
+
+@jitable
+def record_packet(path: Path, packet: SentPacket, now: float) -> None:
+    if now > path.drain_time + path.network_rtt + _MAX_FEEDBACK_DELAY_S and not path.is_starting:
+        # The last burst's end had fewer competitors. An overflow can precede the first mean.
+        path.rate = min(path.rate, path.mean_rate or path.rate)
+    path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
+    packet.predicted_delay = path.drain_time - now - path.correction_sum
+    path.limited_s += path.is_limited * packet.packet_size / path.rate
+    path.round_sent_size += packet.packet_size
+    path.rate_limit_time = max(path.rate_limit_time, now - _QUANTUM_S)
+    path.rate_limit_time += packet.packet_size / path.max_rate
+
+
+@jitable
+def get_window(connection: Connection, path: Path) -> float:
+    """Return the most unacknowledged bytes. It binds only if a receiver is slow or silent."""
+    duration_s = _get_target_delay(path) + 2 * path.network_rtt + _MAX_FEEDBACK_DELAY_S
+    stall_count = 1 + path.min_rtt / _RECEIVER_STALL_S
+    return min(path.rate * duration_s, connection.receive_budget * stall_count)
+
+
+@jitable
+def record_delays(
+    connection: Connection, path: Path, rtt: float, hold_s: float, transit: float, now: float
+) -> None:
+    """`rtt` includes the receiver's `hold_s`. `transit` is the difference of the two clocks."""
+    network_rtt = max(rtt - hold_s, 1e-5)
+    if connection.min_rtt == math.inf:
+        connection.rtt, connection.rtt_deviation = rtt, rtt / 4
+    connection.rtt_deviation += (abs(rtt - connection.rtt) - connection.rtt_deviation) / 4
+    connection.rtt += (rtt - connection.rtt) / 8
+    if now > connection.min_rtt_expiry:
+        connection.min_rtt, connection.next_min_rtt = connection.next_min_rtt, math.inf
+        connection.min_rtt_expiry = now + _MIN_RTT_LIFETIME_S
+    connection.min_rtt = min(connection.min_rtt, network_rtt)
+    connection.next_min_rtt = min(connection.next_min_rtt, network_rtt)
+    # One direction cannot queue for longer than both, which corrects the drift of the clocks.
+    lowest_base = transit - (network_rtt - connection.min_rtt)
+    connection.base_transit = min(max(connection.base_transit, lowest_base), transit)
+    connection.queue_delay = transit - connection.base_transit
+    path.jitter += (abs(connection.queue_delay - path.last_delay) - path.jitter) / 64
+    path.last_delay = connection.queue_delay
+    if path.min_rtt == 0:
+        path.min_rtt = path.network_rtt = network_rtt
+    path.min_rtt += (connection.min_rtt - path.min_rtt) / 4
+    path.network_rtt += (network_rtt - path.network_rtt) / 8
+
+
+@jitable
+def _finish_round(path: Path, now: float) -> None:
+    delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
+    path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * path.jitter
+    is_rate_used = path.is_limited and path.round_sent_size > path.rate * _MIN_ROUND_S / 2
+    if delay > target or is_rate_used:
+        growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
+        path.is_starting &= delay < target
+        path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
+        if path.empty_round_count:
+            progress = 1.0 if path.is_starting else path.empty_round_count / _DOUBLING_ROUND_COUNT
+            growth = max(growth, min(progress**2, 1.0))
+        path.rate = min(max(path.rate * (1 + growth), _get_min_rate(path)), path.max_rate)
+        path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
+    grow_queue_scale(path)
+    path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
+    path.is_limited, path.round_sent_size = False, 0
+
+
+@jitable
+def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
+    """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
+    yielding_share = 1 - _get_min_rate(path) / path.rate
+    delay = min(queue_delay, max(queue_delay * yielding_share, 2 * _get_target_delay(path)))
+    if packet.send_time >= path.sample_send_time:
+        error = delay - packet.predicted_delay - path.correction_sum
+        correction = min(error, error / 2)  # Noise only ever adds delay.
+        path.drain_time += correction
+        path.correction_sum += correction
+        path.sample_send_time = packet.send_time
+    path.round_start_time = min(path.round_start_time, now)  # The first sample defines the base.
+    path.round_sample_count += 1
+    path.round_delay_sum += delay
+    if packet.send_time > path.round_start_time and now > path.round_start_time + _MIN_ROUND_S:
+        _finish_round(path, now)
+
+
+@jitable
+def record_delivery(path: Path, size: int, now: float) -> None:
+    path.interval_size += size
+    elapsed = now - path.interval_start_time
+    if elapsed > max(_RATE_INTERVAL_S, path.network_rtt):
+        path.max_delivery_rate = max(path.max_delivery_rate, path.interval_size / elapsed)
+        path.interval_start_time, path.interval_size = now, 0

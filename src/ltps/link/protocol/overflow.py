@@ -1,0 +1,89 @@
+"""Tells an overflowing queue from random loss, by shortening the queue when the loss rises.
+
+If the loss persists behind the shortest queue, it is random, and the queue grows back.
+"""
+
+import math
+
+from ltps.link.compilation import jitable
+from ltps.link.protocol.state import MIN_QUEUE_SCALE, LossCounts, Path
+
+QUEUE_SIZE = 80_000
+"""The bytes that all senders of a bottleneck together keep in its queue, at a scale of 1."""
+_MAX_QUEUE_SCALE = 2.0
+_SHORT_QUEUE_SCALE = 0.7
+"""Below this, the estimate of the random loss may rise gradually."""
+_REDUCTION_FACTOR = 0.6
+_SCALE_ACCELERATION, _MAX_SCALE_STEP = 0.001, 0.03
+_LIMIT_STEP = 0.0003
+"""Per round."""
+_LOSS_MEMORY_COUNT = 1000
+_MAX_RANDOM_LOSS_RATE = 0.35
+_LOSS_FACTOR, _LOSS_MARGIN = 1.2, 0.01
+_MIN_ALARM_COUNT, _ALARM_COUNT_PER_LOSS_RATE = 8, 100
+
+
+@jitable
+def get_loss_rate(counts: LossCounts) -> float:
+    return counts.lost / max(counts.total, 1.0)
+
+
+@jitable
+def grow_queue_scale(path: Path) -> None:
+    """Called once per round. The step grows, so that no sender stays behind the others for long."""
+    path.scale_step = min(path.scale_step + _SCALE_ACCELERATION, _MAX_SCALE_STEP)
+    path.scale_limit += _LIMIT_STEP
+    limit = path.scale_limit if path.scale_limit < 1 else _MAX_QUEUE_SCALE
+    path.queue_scale = min(path.queue_scale + path.scale_step, limit)
+
+
+@jitable
+def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
+    decay = min(_LOSS_MEMORY_COUNT / (counts.total + total), 1.0)
+    counts.total, counts.lost = (counts.total + total) * decay, (counts.lost + lost_count) * decay
+
+
+@jitable
+def _handle_excess_loss(path: Path) -> None:
+    loss_rate = get_loss_rate(path.suspect_losses)
+    is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
+    if is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE:
+        path.losses.total, path.losses.lost = path.suspect_losses.total, path.suspect_losses.lost
+        path.random_loss_rate, path.scale_step = loss_rate, _MAX_SCALE_STEP
+        path.scale_limit = 1.0
+        return
+    path.queue_scale = max(path.queue_scale * _REDUCTION_FACTOR, MIN_QUEUE_SCALE)
+    if path.is_inter_site:  # Half of a short queue is left to bursts and to TCP.
+        buffer_size = path.loss_delay * path.sender_count * max(path.rate, path.mean_rate)
+        path.scale_limit = max(buffer_size / (2 * QUEUE_SIZE), MIN_QUEUE_SCALE)
+    factor = 1 - min(loss_rate - path.random_loss_rate, 0.5)
+    path.rate, path.max_delivery_rate = path.rate * factor, path.max_delivery_rate * factor
+    path.scale_step, path.empty_round_count, path.is_starting = 0.0, 0, False
+
+
+@jitable
+def record_losses(path: Path, total: int, lost_count: int, send_time: float, now: float) -> None:
+    """Count `total` resolved packets, of which the newest was sent at `send_time`."""
+    _add_losses(path.losses, total, lost_count)
+    loss_rate, deviation = get_loss_rate(path.losses), math.sqrt(path.losses.lost + 1)
+    path.random_loss_rate = min(
+        path.random_loss_rate, loss_rate + 3 * deviation / path.losses.total
+    )
+    if path.queue_scale < _SHORT_QUEUE_SCALE and not path.is_queue_long:
+        weight = min(total / (2 * _LOSS_MEMORY_COUNT), 1.0)
+        path.random_loss_rate += (loss_rate - path.random_loss_rate) * weight
+    if send_time <= path.reduction_time + path.network_rtt:
+        return
+    # A cumulative sum test, in which a single run of lost packets cannot raise the alarm.
+    excess_count = lost_count - total * (_LOSS_FACTOR * path.random_loss_rate + _LOSS_MARGIN)
+    alarm_count = _MIN_ALARM_COUNT + _ALARM_COUNT_PER_LOSS_RATE * path.random_loss_rate
+    path.excess_loss_count += min(excess_count, alarm_count / 3)
+    _add_losses(path.suspect_losses, total, lost_count)
+    if lost_count:
+        weight = lost_count / path.suspect_losses.lost
+        path.loss_delay += (path.last_delay - path.loss_delay) * min(weight, 1.0)
+    if path.excess_loss_count > alarm_count:
+        _handle_excess_loss(path)
+        path.excess_loss_count, path.reduction_time = 0.0, now
+    if path.excess_loss_count <= 0:
+        path.excess_loss_count = path.suspect_losses.total = path.suspect_losses.lost = 0.0

@@ -1,0 +1,215 @@
+"""Matches acknowledgments with sent packets, and detects their loss."""
+
+import math
+
+from ltps.link.compilation import Words, jitable
+from ltps.link.protocol import congestion, overflow, path_mtu, state, wire
+from ltps.link.protocol.payload_queue import (
+    enqueue_payload,
+    finish_payload,
+    get_group_index,
+    needs_repair,
+    release_reference,
+)
+from ltps.link.protocol.state import (
+    Connection,
+    Core,
+    SentPacket,
+    view_outgoing,
+    view_packet,
+    view_path,
+)
+from ltps.link.protocol.wire import GROUP_SIZE
+
+UNRESPONSIVE_PROBE_COUNT = 4
+"""After so many unanswered probes, a peer gets no more data."""
+_MIN_PROBE_MARGIN_S = 0.001
+_MAX_PROBE_INTERVAL_S = 0.25
+_MAX_REORDER_WINDOW_S = 0.01
+_LOST_PACKET_LIFETIME_S = 0.03
+"""A lost packet is remembered for this long, in case it was only reordered."""
+_MAX_SEGMENT_FAILURE_COUNT = 8
+_SEGMENTATION_PAUSE_S = 30.0
+_BURST_PROBE_COUNT = 16
+"""Up to this probe, the copies grow in number, to outlast a burst of loss."""
+_MIN_OUTAGE_S, _MIN_OUTAGE_PROBE_COUNT = 0.1, 7
+
+
+@jitable
+def is_responsive(connection: Connection) -> bool:
+    """Return whether data may be sent. The first probe tells the peer this process's id."""
+    return connection.has_contact and connection.probe_count < UNRESPONSIVE_PROBE_COUNT
+
+
+@jitable
+def get_probe_time(connection: Connection) -> float:
+    has_work = connection.first_payload != 0 or connection.mtu.tested_mtu != 0
+    is_waiting = connection.in_flight_size != 0 or path_mtu.is_awaiting_ack(connection.mtu)
+    if not (
+        is_waiting or connection.verification_count or (has_work and not is_responsive(connection))
+    ):
+        return math.inf
+    interval = connection.rtt + max(2 * connection.rtt_deviation, _MIN_PROBE_MARGIN_S)
+    interval *= 1 + connection.probe_count // 4
+    return connection.send_time + min(interval, _MAX_PROBE_INTERVAL_S)
+
+
+@jitable
+def _resolve_packet(core: Core, connection: Connection, packet: SentPacket, is_acked: bool) -> None:
+    """A packet that was resolved as lost may still be resolved as acknowledged."""
+    payload, symbol_index = view_outgoing(packet.payload), packet.symbol_index
+    index = get_group_index(payload, symbol_index)
+    group = state.view_group(payload, index)
+    if not packet.is_lost:
+        connection.in_flight_size -= packet.packet_size
+        group.in_flight_count -= 1
+    if payload.is_finished:
+        return
+    bit = 1 << symbol_index % GROUP_SIZE if symbol_index < payload.chunk_count else 0
+    if not is_acked:
+        group.lost_mask |= bit
+    elif not group.acked_mask & bit:
+        group.acked_mask |= bit
+        group.acked_count += 1
+        if group.acked_count == min(GROUP_SIZE, payload.chunk_count - index * GROUP_SIZE):
+            payload.incomplete_group_count -= 1
+    if not payload.incomplete_group_count:
+        finish_payload(core, connection, payload)
+    elif needs_repair(payload, index):
+        payload.repair_cursor = min(payload.repair_cursor, index)
+        payload.parity_cursor = min(payload.parity_cursor, index)
+        enqueue_payload(connection, payload, payload.priority)
+
+
+@jitable
+def remove_packet(connection: Connection, previous: int, address: int) -> None:
+    packet = view_packet(address)
+    if previous:
+        view_packet(previous).next_packet = packet.next_packet
+    else:
+        connection.first_packet = packet.next_packet
+    if connection.last_packet == address:
+        connection.last_packet = previous
+    release_reference(view_outgoing(packet.payload))
+    state.free(address)
+
+
+@jitable
+def _check_segmentation(
+    connection: Connection, has_acked: bool, has_lost: bool, now: float
+) -> None:
+    """Some paths deliver single datagrams, but drop every GSO packet."""
+    connection.segment_failure_count = (connection.segment_failure_count + has_lost) * (
+        not has_acked
+    )
+    if connection.segment_failure_count == _MAX_SEGMENT_FAILURE_COUNT:
+        connection.segment_failure_count = 0
+        connection.segmentation_time = now + _SEGMENTATION_PAUSE_S
+
+
+@jitable
+def _report_outage(core: Core, connection: Connection, kind: int, now: float) -> None:
+    duration_us = int((now - connection.silence_start_time) * 1e6)
+    state.add_result(core, kind, connection.address, duration_us, connection.unanswered_count)
+
+
+@jitable
+def record_probe(core: Core, connection: Connection, now: float) -> int:
+    """Call it at `get_probe_time`. Return the number of probes to send."""
+    if connection.verification_count:
+        connection.verification_count -= 1
+        return 1
+    if not connection.probe_count:
+        connection.unanswered_count = int(connection.in_flight_size > 0)
+        connection.silence_start_time = connection.send_time if connection.in_flight_size else now
+    count = connection.probe_count = connection.probe_count + 1
+    copy_count = 1 if count <= UNRESPONSIVE_PROBE_COUNT else 2
+    if UNRESPONSIVE_PROBE_COUNT < count <= _BURST_PROBE_COUNT:
+        copy_count = min(count, core.max_probe_copy_count)
+    is_long = now > connection.silence_start_time + _MIN_OUTAGE_S
+    if is_long and count >= _MIN_OUTAGE_PROBE_COUNT and not connection.is_outage_reported:
+        connection.is_outage_reported = True
+        _report_outage(core, connection, state.PEER_UNRESPONSIVE, now)
+    connection.unanswered_count += copy_count
+    return copy_count
+
+
+@jitable
+def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: float) -> None:
+    """Resolve the packets up to the highest acknowledged one. A timer passes an empty `bitmap`."""
+    highest, previous, address = connection.highest_acked, 0, connection.first_packet
+    acked_size = acked_count = lost_count = max_acked_size = max_lost_size = 0
+    has_acked_segment = has_lost_segment = False
+    send_time, connection.loss_time = -math.inf, math.inf
+    while address and view_packet(address).number <= highest:
+        packet = view_packet(address)
+        following = packet.next_packet
+        is_acked = state.is_packet_acked(bitmap, highest, packet.number)
+        packet.overtaken_time = min(packet.overtaken_time, now)
+        loss_time = packet.overtaken_time + connection.reorder_window
+        if is_acked:
+            _resolve_packet(core, connection, packet, is_acked)
+            has_acked_segment |= packet.is_segment
+            max_acked_size = max(max_acked_size, packet.packet_size)
+            connection.acked_count += 1
+            if packet.is_lost:
+                connection.lost_count -= 1
+                delay = min(1.25 * (now - packet.overtaken_time), _MAX_REORDER_WINDOW_S)
+                connection.reorder_window += max(delay - connection.reorder_window, 0.0) / 4
+            else:
+                acked_size, acked_count = acked_size + packet.packet_size, acked_count + 1
+                send_time = packet.send_time
+        elif not packet.is_lost and now >= loss_time:
+            _resolve_packet(core, connection, packet, is_acked)
+            packet.is_lost, send_time = True, packet.send_time
+            has_lost_segment |= packet.is_segment
+            max_lost_size = max(max_lost_size, packet.packet_size)
+            lost_count += 1
+            connection.reorder_window *= 0.97
+        elif not packet.is_lost:
+            connection.loss_time = min(connection.loss_time, loss_time)
+        if is_acked or (packet.is_lost and now > loss_time + _LOST_PACKET_LIFETIME_S):
+            remove_packet(connection, previous, address)
+        else:
+            previous = address
+        address = following
+
+    _check_segmentation(connection, has_acked_segment, has_lost_segment, now)
+    path_mtu.check_packet_sizes(core, connection, max_acked_size, max_lost_size)
+    connection.lost_count += lost_count
+    if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
+        lost_count = 0  # An outage is not a loss rate.
+    if acked_count + lost_count:
+        path = view_path(connection.path)
+        overflow.record_losses(path, acked_count + lost_count, lost_count, send_time, now)
+        congestion.record_delivery(path, acked_size, now)
+
+
+@jitable
+def handle_ack(
+    core: Core, connection: Connection, highest: int, body: Words, arrival_time: float, now: float
+) -> None:
+    path, word = view_path(connection.path), body[wire.RECEIVER_WORD]
+    connection.receive_budget = max(word >> wire.BUDGET_SHIFT, 1) << 10
+    if not path.is_inter_site:
+        path.local_peer_count = max(core.sender_count, core.previous_sender_count)
+        path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
+    address = connection.first_packet
+    while address and view_packet(address).number < highest:
+        address = view_packet(address).next_packet
+    is_symbol = address != 0 and view_packet(address).number == highest
+    send_time = connection.probe_time if highest == connection.probe_number else math.inf
+    if is_symbol:
+        send_time = view_packet(address).send_time
+    if highest > connection.highest_acked and send_time <= arrival_time:
+        rtt, hold_s = arrival_time - send_time, (word & wire.MAX_HOLD_US) * 1e-6
+        transit = body[wire.ARRIVAL_WORD] * 1e-9 - send_time
+        congestion.record_delays(connection, path, rtt, hold_s, transit, now)
+        if is_symbol and view_packet(address).path == connection.path:
+            congestion.correct_prediction(path, view_packet(address), connection.queue_delay, now)
+    connection.highest_acked = highest
+    resolve_packets(core, connection, body[wire.BITMAP_WORD :], now)
+    path_mtu.handle_ack(core, connection, body[wire.BITMAP_WORD :])
+    if connection.is_outage_reported:
+        _report_outage(core, connection, state.PEER_RESPONSIVE, now)
+    connection.probe_count, connection.is_outage_reported = 0, False
