@@ -233,8 +233,8 @@ class SimulatedProcess:
         runs, link_timer = self.endpoint.take_datagrams(now)
         timer = min(timer, self._exit_time, link_timer)
         for remote, datagrams in runs:
-            burst = Burst(remote.peer_id, remote.address, datagrams)
-            self._environment.network.send_burst(self._socket, burst)
+            output = Burst(remote.peer_id, remote.address, datagrams)
+            self._environment.network.send_burst(self._socket, output)
         if self.outcome and (now >= self._exit_time or not self.endpoint.has_undelivered_data()):
             self._emit_counters()
             self.emit(LogClosed())
