@@ -16,7 +16,8 @@ def run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows):
     def add_peer_and_limit_rate(endpoint, peer):
         add_peer(endpoint, peer)
         if endpoint.identity and endpoint.identity.name == sender:
-            endpoint.tables.paths["send_scheduler"]["max_rate"] = 600e3
+            for remote in endpoint._remotes.values():
+                remote.path["max_rate"] = 600e3
 
     monkeypatch.setattr(Endpoint, "add_peer", add_peer_and_limit_rate)
     settings = {

@@ -5,8 +5,8 @@ import pytest
 
 from ltps.config.loading import ConfigError
 from ltps.config.schema import ClusterSection
-from ltps.link.protocol.wire import IP_UDP_HEADER_SIZE
 from ltps.link.interfaces import Peer
+from ltps.link.protocol.wire import IP_UDP_HEADER_SIZE
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule, load_fault_file
 

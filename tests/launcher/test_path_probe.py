@@ -1,6 +1,6 @@
 import pytest
 
-from benchmarks.transport.traffic import create_config
+from benchmarks.transport import create_config
 from ltps.launcher.path_probe import PathProber, ProbeResponder
 from tests.link.virtual_network import Conditions, VirtualNetwork
 

@@ -1,10 +1,10 @@
-"""Messages, chunks and a recording node for the transport tests."""
+"""Messages, payloads and a recording node for the transport tests."""
 
 import math
 
 import numpy as np
 
-from ltps.link.interfaces import ChunkBatch, Message, PeerId
+from ltps.link.interfaces import Message, PeerId
 from ltps.logs.base import Event
 
 
@@ -19,20 +19,18 @@ class Recorder:
     def __init__(self) -> None:
         self.messages: list[Message] = []
         self.sources: list[PeerId] = []
-        self.chunks: list[bytes] = []
-        self.recovered_count = 0
-        self.recovered_indices: list[int] = []
+        self.payloads: list[tuple[int, bytes]] = []
+        self.received_size = 0
         self.events: list[Event] = []
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
         self.sources.append(source)
         self.messages.append(message)
+        self.received_size += len(message.data)
 
-    def handle_chunks(self, source: PeerId, chunks: ChunkBatch, now: float) -> None:
-        if chunks.is_recovered:
-            self.recovered_count += len(chunks)
-            self.recovered_indices += range(len(self.chunks), len(self.chunks) + len(chunks))
-        self.chunks += list_chunks(chunks)
+    def handle_payload(self, source, tag, payload, counts, now):
+        self.payloads.append((tag, payload.tobytes()))
+        self.received_size += len(payload)
 
     def poll(self, now: float) -> float:
         return math.inf
@@ -44,11 +42,5 @@ class Recorder:
         pass
 
 
-def create_chunks(count: int, min_size: int = 1400, max_size: int = 1400) -> ChunkBatch:
-    rng = np.random.default_rng(count)
-    payloads = rng.integers(0, 256, (count, max_size), np.uint8)
-    return ChunkBatch(payloads, rng.integers(min_size, max_size + 1, count, np.int32))
-
-
-def list_chunks(chunks: ChunkBatch) -> list[bytes]:
-    return [row[:size].tobytes() for row, size in zip(chunks.payloads, chunks.lengths, strict=True)]
+def create_payload(size, seed=0):
+    return np.random.default_rng(seed).integers(0, 256, size, np.uint8)

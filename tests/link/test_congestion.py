@@ -1,26 +1,45 @@
-"""Rate control and credit against finite queues, on a virtual clock."""
+"""Rate control against finite queues, on a virtual clock."""
 
 import pytest
 
-from benchmarks.transport.traffic import (
+from ltps.link.interfaces import Priority
+from tests.link.support import NumberedMessage, create_payload
+from tests.link.traffic import (
+    BULK,
     BULK_PROCESSES,
+    CHUNK_SIZE,
+    GRADIENTS,
     INCAST_PROCESSES,
     NARROW_STEP_PROCESSES,
+    PARAMETERS,
+    ROWS,
     SATURATING_PROCESSES,
     WIDE_LINK_PROCESSES,
     WIDE_STEP_PROCESSES,
     ProcessSpec,
     Traffic,
     compute_rate_mbit,
-    create_config,
     create_site_link_processes,
     create_step_processes,
     measure_rounds_ms,
     summarize_rounds,
 )
-from ltps.link.interfaces import Priority
-from tests.link.support import create_chunks
 from tests.link.virtual_network import Conditions, VirtualNetwork
+
+
+def send_chunks(sender, receiver, count, priority=GRADIENTS):
+    """Send `count` chunks as payloads, or as bulk messages, of at most 50 chunks."""
+    for start in range(0, count, 50):
+        data = create_payload(min(count - start, 50) * CHUNK_SIZE)
+        if priority is BULK:
+            message = NumberedMessage(start, data.tobytes())
+            sender.endpoint.send_message(receiver.peer.peer_id, message, Priority.BULK)
+        else:
+            sender.send_payload(receiver, data, priority)
+
+
+def count_chunks(process):
+    return process.node.received_size / CHUNK_SIZE
 
 
 @pytest.mark.parametrize("receive_capacity", [184, 3640])
@@ -29,16 +48,16 @@ def test_bursts_fill_a_site_link_despite_random_loss(loss, receive_capacity):
     network = VirtualNetwork(Conditions(loss, site_mbit=200, receive_capacity=receive_capacity))
     results = network.start_traffic(Traffic(create_site_link_processes(), 0.1, 30), site_count=2)
     network.run_for(3)
-    assert sum(len(result.end_markers) for result in results) == 30 * 8
-    assert summarize_rounds(results)["round_p50_ms"] < 64 / 0.9
+    assert sum(len(result.transfers) for result in results) == 30 * 8
+    assert summarize_rounds(results)["round_p50_ms"] < 64 / (1 - loss) / 0.9
     assert network.get_overflow_fraction() < 0.005
 
 
 @pytest.mark.parametrize("previous_mbit", [200, 10_000])
 def test_irregular_short_bursts_do_not_overflow_a_site_link(previous_mbit):
     network = VirtualNetwork(Conditions(0.1, site_mbit=previous_mbit))
-    pairs, chunks = [network.add_pair(sender_count=2) for _ in range(2)], create_chunks(230)
-    phases = [(Priority.GRADIENTS, 90), (Priority.PARAMETERS, 110)] + [(Priority.ROWS, 230)] * 2
+    pairs = [network.add_pair(sender_count=2) for _ in range(2)]
+    phases = [(GRADIENTS, 90), (PARAMETERS, 110)] + [(ROWS, 230)] * 2
     for step in range(60):
         if step == 10:
             network.conditions.site_mbit = 200
@@ -46,7 +65,7 @@ def test_irregular_short_bursts_do_not_overflow_a_site_link(previous_mbit):
             network.sent_count = network.overflow_count = 0
         for priority, count in phases:
             for sender, receiver in pairs:
-                sender.endpoint.send_chunks(receiver.peer.peer_id, chunks[:count], priority)
+                send_chunks(sender, receiver, count, priority)
                 receiver.block(network.random.uniform(0, 0.006))
                 network.run_for(network.random.uniform(0, 0.008))
             network.run_for(0.027)
@@ -60,13 +79,12 @@ def test_minutes_of_host_noise_leave_the_rate_high(seed):
     conditions.port_mbit, conditions.queue_size = 400, 4 << 20
     network = VirtualNetwork(conditions, seed)
     sender, receiver = network.add_pair(sender_count=16)
-    chunks = create_chunks(550)
-    for _ in range(600):
-        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.ROWS, repair=True)
+    for step in range(600):
+        send_chunks(sender, receiver, 550, ROWS)
         network.run_for(0.2)
-        assert len(receiver.node.chunks) > 0.9 * len(chunks)
+        assert count_chunks(receiver) > (step + 0.9) * 550
         network.run_for(0.25)
-        receiver.node.chunks.clear()
+        receiver.node.payloads.clear()
 
 
 def test_the_rate_follows_the_capacity():
@@ -101,19 +119,19 @@ def test_delay_and_loss_that_senders_did_not_cause_leave_the_rate_high(change):
 def test_the_rate_falls_to_that_of_a_link_far_slower_than_the_initial_rate():
     network = VirtualNetwork(Conditions(0.2, site_mbit=2, queue_size=512 << 10))
     sender, receiver = network.add_pair()
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(4000), Priority.GRADIENTS)
+    send_chunks(sender, receiver, 4000, GRADIENTS)
     network.run_for(6)
-    network.overflow_count, early_count = 0, len(receiver.node.chunks)
+    network.overflow_count, early_count = 0, count_chunks(receiver)
     network.run_for(6)
-    assert len(receiver.node.chunks) - early_count > 0.8 * 0.8 * 6 * 250_000 / 1514
+    assert count_chunks(receiver) - early_count > 0.8 * 0.8 * 6 * 250_000 / 1514
     assert network.overflow_count == 0
 
 
 def test_host_delay_does_not_starve_one_of_many_senders():
     network = VirtualNetwork(Conditions(host_delay_s=0.008, port_mbit=700))
     sender, receiver = network.add_pair(sender_count=64)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(20_000), Priority.BULK)
-    assert network.run_until(lambda: len(receiver.node.chunks) == 20_000, timeout_s=15)
+    send_chunks(sender, receiver, 20_000, BULK)
+    assert network.run_until(lambda: count_chunks(receiver) == 20_000, timeout_s=15)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -124,7 +142,7 @@ def test_a_burst_of_random_loss_leaves_the_rate_high(seed):
     network.run_for(2)
     network.conditions.loss = 0.2
     network.run_for(4)
-    assert len(results[1].end_markers) == 50
+    assert len(results[1].transfers) == 50
     assert summarize_rounds(results)["round_p99_ms"] < 60
 
 
@@ -132,7 +150,7 @@ def test_correlated_loss_leaves_the_rate_high():
     network = VirtualNetwork(Conditions(burst_probability=0.005, site_mbit=200))
     results = network.start_traffic(Traffic(NARROW_STEP_PROCESSES, 0.1, 100), site_count=2)
     network.run_for(10)
-    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 41.2 / 0.9
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 41.2 / 0.9
 
 
 def test_many_senders_with_sparse_feedback_fill_a_site_link():
@@ -174,14 +192,14 @@ def test_a_critical_burst_takes_its_link_time_from_the_first_step(loss, sender_c
     network = VirtualNetwork(Conditions(loss, site_mbit=200))
     processes = list(NARROW_STEP_PROCESSES)
     if sender_count == 1:
-        processes[1] = ProcessSpec(0, (2, 3), 1, Priority.BULK)
+        processes[1] = ProcessSpec(0, (2, 3), 1, BULK)
     results = network.start_traffic(Traffic(processes, 0.1, 30), site_count=2)
     network.run_for(3)
     link_ms = 2.3 * sender_count
     # The first gradients also open the connections.
-    assert measure_rounds_ms(results, Priority.PARAMETERS)[0] < link_ms + 1.5
+    assert measure_rounds_ms(results, PARAMETERS)[0] < link_ms + 1.5
     assert summarize_rounds(results)["round_p50_ms"] < link_ms + 1.5
-    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 20.6 * sender_count / 0.9
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 20.6 * sender_count / 0.9
     assert network.overflow_count == 0
 
 
@@ -190,7 +208,7 @@ def test_critical_bursts_of_many_senders_fill_a_fast_link_with_a_short_queue():
     results = network.start_traffic(Traffic(WIDE_STEP_PROCESSES, 0.2, 7), site_count=2)
     network.run_for(1.4)
     assert summarize_rounds(results)["round_p50_ms"] < 10.7 / 0.8
-    assert summarize_rounds(results, Priority.ROWS)["round_p50_ms"] < 43 / 0.8
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 43 / 0.8
     assert network.get_overflow_fraction() < 0.005
 
 
@@ -231,74 +249,21 @@ def test_bulk_data_progresses_and_yields():
     assert compute_rate_mbit(results[5:], 0, 3) > 10
 
 
-def test_bulk_data_is_capped_only_while_steps_run():
-    network = VirtualNetwork()
-    sender, receiver = network.add_pair()
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(50_000), Priority.BULK)
-    network.run_for(0.5)
-    early_count = len(receiver.node.chunks)
-    network.run_for(0.45)
-    assert (len(receiver.node.chunks) - early_count) * 1488 / 0.45 == pytest.approx(32e6, 0.05)
-    network.run_for(0.6)
-    assert len(receiver.node.chunks) == 50_001
-
-
-@pytest.mark.parametrize("bulk_site", ["a", "b"])
-def test_bulk_data_to_any_site_pauses_during_an_exchange(bulk_site):
-    network = VirtualNetwork()
-    sender, receiver = network.add_pair(site_rate_mbit=100)
-    store = network.add_process(bulk_site, create_config())
-    sender.endpoint.add_peer(store.peer)
-    sender.endpoint.send_chunks(store.peer.peer_id, create_chunks(10_000), Priority.BULK)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.GRADIENTS)
-    network.run_for(0.1)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(300), Priority.GRADIENTS)
-    network.run_for(0.003)
-    bulk_count = len(store.node.chunks)
-    assert network.run_until(lambda: len(receiver.node.chunks) == 301, timeout_s=0.036)
-    assert 0 < len(store.node.chunks) == bulk_count
-    network.run_for(0.05)
-    assert len(store.node.chunks) > bulk_count
-
-
 def test_bulk_data_progresses_beside_continuous_critical_traffic():
     network = VirtualNetwork(Conditions(site_mbit=200))
     traffic = Traffic(SATURATING_PROCESSES, 0.1, 20)
     network.start_traffic(traffic, site_count=2)
-    sender, receiver, completions = network.processes[0], network.processes[2], []
-    sender.endpoint.send_chunks(
-        receiver.peer.peer_id,
-        create_chunks(1000),
-        Priority.BULK,
-        on_sent=lambda: completions.append(True),
-    )
-    assert network.run_until(lambda: completions, timeout_s=1.5)
-
-
-def test_critical_data_for_other_sites_leaves_before_local_data():
-    network, config = VirtualNetwork(), create_config()
-    sender, local, remote = (network.add_process(site, config) for site in "aab")
-
-    def send_parameters():
-        for peer in (local.peer, remote.peer):
-            sender.endpoint.add_peer(peer)
-            sender.endpoint.send_chunks(peer.peer_id, create_chunks(40), Priority.PARAMETERS)
-
-    send_parameters()
-    network.run_for(1)
-    send_parameters()
-    sender.endpoint.poll(network.scheduler.now)
-    bursts = [(burst.peer_id, len(burst)) for burst in sender.endpoint.take_bursts()]
-    assert bursts[:2] == [(remote.peer.peer_id, 40), (local.peer.peer_id, 40)]
+    sender, receiver = network.processes[0], network.processes[2]
+    send_chunks(sender, receiver, 1000, BULK)
+    assert network.run_until(lambda: not sender.endpoint.has_undelivered_messages(), timeout_s=1.5)
 
 
 def test_site_rate_cap():
     network = VirtualNetwork()
     sender, receiver = network.add_pair(site_rate_mbit=12)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(3000), Priority.GRADIENTS)
+    send_chunks(sender, receiver, 3000, GRADIENTS)
     network.run_for(2)
-    assert len(receiver.node.chunks) == pytest.approx(2000, 0.02)
+    assert count_chunks(receiver) == pytest.approx(2000, 0.02)
 
 
 @pytest.mark.parametrize("receive_capacity", [184, 3640])
@@ -311,47 +276,35 @@ def test_incast_of_512_senders(receive_capacity):
     assert summarize_rounds(results)["round_p50_ms"] < 211 / 0.85
 
 
-def test_incast_collapses_without_credit_and_pacing():
-    network = VirtualNetwork(Conditions(port_mbit=1000))
-    network.start_traffic(Traffic(INCAST_PROCESSES, 0.4, 2), site_count=3)
-    for process in network.processes:
-        process.endpoint.tables.shared.pool.allowance = 2**30
-        process.endpoint.tables.paths["send_scheduler"]["is_controlled"] = False
-    network.run_for(1)
-    assert network.get_overflow_fraction() > 0.5
-
-
 def test_a_small_steady_delay_does_not_starve_one_of_many_senders():
     network = VirtualNetwork(Conditions(delay_s=0.001, port_mbit=100))
     sender, receiver = network.add_pair(sender_count=22)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.BULK)
+    send_chunks(sender, receiver, 1, BULK)
     network.run_for(0.5)
     network.conditions.delay_s = 0.0025
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(5000), Priority.BULK)
-    assert network.run_until(lambda: len(receiver.node.chunks) > 5000, timeout_s=5)
+    send_chunks(sender, receiver, 5000, BULK)
+    assert network.run_until(lambda: count_chunks(receiver) > 5000, timeout_s=5)
 
 
 def test_clock_drift_does_not_starve_one_of_many_senders():
     network = VirtualNetwork(Conditions(0.02, delay_s=0.001, clock_drift=150e-6, port_mbit=100))
     sender, receiver = network.add_pair(sender_count=22)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(1), Priority.BULK)
+    send_chunks(sender, receiver, 1, BULK)
     network.run_for(10)
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(10_000), Priority.BULK)
-    assert network.run_until(lambda: len(receiver.node.chunks) > 9000, timeout_s=5)
+    send_chunks(sender, receiver, 10_000, BULK)
+    assert network.run_until(lambda: count_chunks(receiver) > 9000, timeout_s=5)
 
 
-@pytest.mark.parametrize("priority", [Priority.ROWS, Priority.PRIVATE_GRADIENTS])
-def test_bulk_data_leaves_most_of_a_scarce_credit_to_other_traffic(priority):
+@pytest.mark.parametrize("priority", [ROWS, GRADIENTS])
+def test_bulk_data_leaves_most_of_a_small_receive_buffer_to_other_traffic(priority):
     network = VirtualNetwork(Conditions(delay_s=0.005, receive_capacity=64))
     sender, receiver = network.add_pair()
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(30_000), Priority.BULK)
+    send_chunks(sender, receiver, 30_000, BULK)
     network.run_for(0.5)
-    earlier_count, sent = network.sent_count, []
-    sender.endpoint.send_chunks(
-        receiver.peer.peer_id, create_chunks(1000), priority, on_sent=lambda: sent.append(True)
-    )
-    assert network.run_until(lambda: sent, timeout_s=20)
-    assert network.sent_count - earlier_count < 1600
+    earlier_size = receiver.node.received_size
+    send_chunks(sender, receiver, 1000, priority)
+    assert network.run_until(lambda: len(receiver.node.payloads) == 20, timeout_s=20)
+    assert receiver.node.received_size - earlier_size < 1600 * CHUNK_SIZE
 
 
 @pytest.mark.parametrize(

@@ -1,19 +1,18 @@
 """The `Network` contract, on a virtual clock."""
 
 import math
-import os
 
 import numpy as np
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
-from benchmarks.transport.traffic import create_config
-from ltps.link.protocol.wire import PACKET_OVERHEAD
-from ltps.link.interfaces import Peer, Priority
+from benchmarks.transport import create_config
+from ltps.link.interfaces import Priority
 from ltps.link.message_codec import MAX_MESSAGE_SIZE
+from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.logs.link_events import PathMtuReduced, PeerUnresponsive
-from tests.link.support import NumberedMessage, create_chunks, list_chunks
+from tests.link.support import NumberedMessage, create_payload
 from tests.link.virtual_network import Conditions, VirtualNetwork
 
 CONDITIONS = st.builds(
@@ -29,7 +28,7 @@ CONDITIONS = st.builds(
 )
 OPERATIONS = st.tuples(
     st.permutations(range(3)),
-    st.sampled_from(["message", "chunks", "chunks", "block"]),
+    st.sampled_from(["message", "payload", "payload", "block"]),
     st.sampled_from(Priority),
     st.sampled_from([0, 1, 2, 7, 40, 300]),
     st.sampled_from([0, 0.001, 0.05, 2]),
@@ -41,12 +40,11 @@ OPERATIONS = st.tuples(
 def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operations, seed):
     network = VirtualNetwork(conditions, seed)
     processes = [network.add_process(site, create_config()) for site in "aab"]
-    messages, chunks, unsent_numbers = [], [], set()
+    messages, payloads = [], []
     for number, (indices, kind, priority, size, pause_s) in enumerate(operations):
         source, destination = processes[indices[0]], processes[indices[1]]
         endpoint, peer_id = source.endpoint, destination.peer.peer_id
-        endpoint.add_peer(destination.peer)
-        batch = create_chunks(size, 20, 1400 - number)
+        source.add_peer(destination)
         if kind == "block":
             source.block(size / 1000)
         elif kind == "message":
@@ -54,87 +52,67 @@ def test_everything_reliable_arrives_and_traffic_then_stops(conditions, operatio
             endpoint.send_message(peer_id, message, priority)
             messages.append(((source, destination, priority), message))
         else:
-            unsent_numbers.add(number)
-            endpoint.send_chunks(
-                peer_id,
-                batch,
-                priority,
-                repair=True,
-                protect=number % 3 > 0,
-                on_sent=lambda n=number: unsent_numbers.remove(n),
-            )
-            chunks.append((destination, batch))
+            payload = create_payload(size * (1400 - number) + 1, number)
+            source.send_payload(destination, payload, 60 * priority, number)
+            payloads.append((source, destination, (number, payload.tobytes())))
         network.run_for(pause_s)
+    for source, destination, _ in payloads:
+        destination.add_peer(source)
     network.run_for(120)
 
-    assert not unsent_numbers
     for channel, _ in messages:
         expected = [message for key, message in messages if key == channel]
         assert [message for message in channel[1].node.messages if message in expected] == expected
-    for destination, batch in chunks:
-        assert set(list_chunks(batch)) <= set(destination.node.chunks)
+    for _, destination, item in payloads:
+        assert destination.node.payloads.count(item) == 1
     sent_count = network.sent_count
     iteration_counts = [process.iteration_count + 1 for process in processes]
     network.run_for(60)
     assert network.sent_count == sent_count
     assert [process.iteration_count for process in processes] == iteration_counts
     for process in processes:
-        assert not process.endpoint.has_undelivered_messages()
+        assert not process.endpoint.has_undelivered_data()
         assert process.endpoint.collect_counters().rejected_datagram_count == 0
 
 
-def test_chunks_without_repair_are_sent_once():
+def test_unreliable_messages_are_sent_once_and_never_acknowledged():
     network = VirtualNetwork(Conditions(loss=0.2, duplication=0.5))
     sender, receiver = network.add_pair()
-    sender.endpoint.send_chunks(receiver.peer.peer_id, create_chunks(5000), Priority.GRADIENTS)
+    for number in range(2000):
+        sender.endpoint.send_unreliable(receiver.peer.peer_id, NumberedMessage(number))
     network.run_for(5)
     # A datagram is missing if it and any duplicate are lost: 0.2 * (0.5 + 0.5 * 0.2) = 0.12.
-    assert len(receiver.node.chunks) == len(set(receiver.node.chunks)) == pytest.approx(4400, 0.03)
-    counters = sender.endpoint.collect_counters()
-    lost_fraction = counters.lost_datagrams_by_site["b"] / counters.sent_datagram_count
-    assert lost_fraction == pytest.approx(0.12, abs=0.03)
-    assert counters.sent_bytes_by_site["b"] == pytest.approx(5000 * (1400 + PACKET_OVERHEAD), 0.02)
+    messages = receiver.node.messages
+    assert len(messages) == len(set(messages)) == pytest.approx(1760, 0.03)
+    assert network.sent_count == 2000
 
 
-def test_a_message_from_on_sent_follows_the_chunks():
-    network = VirtualNetwork(Conditions(receive_capacity=184))
+@pytest.mark.parametrize("priority", [0, 63])
+def test_heartbeats_and_control_messages_do_not_queue_behind_data(priority):
+    network = VirtualNetwork(Conditions(site_mbit=100))
     sender, receiver = network.add_pair()
-    endpoint, peer_id, chunks = sender.endpoint, receiver.peer.peer_id, create_chunks(500)
-    endpoint.send_chunks(
-        peer_id,
-        chunks,
-        Priority.ROWS,
-        on_sent=lambda: endpoint.send_message(peer_id, NumberedMessage(0)),
-    )
-    assert network.run_until(lambda: receiver.node.messages)
-    assert receiver.node.chunks == list_chunks(chunks)
+    endpoint, peer_id = sender.endpoint, receiver.peer.peer_id
+    sender.send_payload(receiver, create_payload(20_000_000), priority)
+    endpoint.send_message(peer_id, NumberedMessage(0, bytes(20_000_000)), Priority.BULK)
+    network.run_for(0.3)
+    endpoint.send_unreliable(peer_id, NumberedMessage(1))
+    endpoint.send_message(peer_id, NumberedMessage(2, bytes(5000)))
+    assert network.run_until(lambda: len(receiver.node.messages) == 2, timeout_s=0.015)
 
 
 @pytest.mark.parametrize("is_message", [True, False])
-def test_a_lost_tail_is_repaired_although_its_status_is_lost_too(is_message):
+def test_a_lost_tail_is_repaired_although_nothing_follows_it(is_message):
     network = VirtualNetwork()
     sender, receiver = network.add_pair()
     endpoint, peer_id = sender.endpoint, receiver.peer.peer_id
-    endpoint.send_message(peer_id, NumberedMessage(0))  # Obtains credit.
+    endpoint.send_message(peer_id, NumberedMessage(0))
     network.run_for(1)
     if is_message:
-        endpoint.send_message(peer_id, NumberedMessage(1, bytes(2000)), Priority.ROWS)
+        endpoint.send_message(peer_id, NumberedMessage(1, bytes(2000)), Priority.BULK)
     else:
-        endpoint.send_chunks(peer_id, create_chunks(1), Priority.ROWS, repair=True)
-    endpoint.poll(network.scheduler.now)
-    assert endpoint.take_bursts()
-    assert network.run_until(lambda: len(receiver.node.messages + receiver.node.chunks) >= 2)
-
-
-def test_a_higher_priority_overtakes_traffic_to_another_peer_of_the_site():
-    network = VirtualNetwork(Conditions(site_mbit=200))
-    sender, first = network.add_pair()
-    second = network.add_process("b", create_config())
-    sender.endpoint.add_peer(second.peer)
-    sender.endpoint.send_chunks(first.peer.peer_id, create_chunks(400), Priority.ROWS)
-    sender.endpoint.send_chunks(second.peer.peer_id, create_chunks(400), Priority.PARAMETERS)
-    assert network.run_until(lambda: len(second.node.chunks) == 400)
-    assert len(first.node.chunks) < 50
+        sender.send_payload(receiver, create_payload(1400))
+    assert endpoint.take_datagrams(network.scheduler.now)[0]
+    assert network.run_until(lambda: len(receiver.node.messages + receiver.node.payloads) >= 2)
 
 
 def test_a_removed_peer_is_fenced_in_both_directions():
@@ -150,22 +128,16 @@ def test_a_removed_peer_is_fenced_in_both_directions():
     assert local.endpoint.collect_counters().sent_datagram_count == 0
 
 
-def test_workers_behind_a_relay_take_no_share_of_the_receive_capacity():
-    endpoint = VirtualNetwork().add_process("a", create_config()).endpoint
-    roles = ["worker"] * 200 + ["relay"] * 171
-    peers = [Peer(os.urandom(16), ("192.0.2.1", 0), role, 0, "a") for role in roles]
-    for peer in peers[:200]:
-        endpoint.add_peer(peer)
-    assert endpoint.peer_count == 200
-    for peer in peers[200:]:
-        endpoint.add_peer(peer)
-        endpoint.send_chunks(peer.peer_id, create_chunks(1), Priority.PARAMETERS)
-    assert endpoint.peer_count == 171
-    endpoint.send_chunks(peers[0].peer_id, create_chunks(1), Priority.PARAMETERS)
-    assert endpoint.peer_count == 172
-    for peer in (peers[0], *peers[200:]):
-        endpoint.remove_peer(peer.peer_id)
-    assert endpoint.peer_count == 199
+def test_peers_that_send_only_small_messages_take_no_share_of_the_receive_capacity():
+    network = VirtualNetwork(Conditions(delay_s=0.001, receive_capacity=368))
+    sender, receiver = network.add_pair()
+    for _ in range(200):
+        worker = network.add_process("b", create_config())
+        worker.add_peer(receiver)
+        worker.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
+    assert network.run_until(lambda: len(receiver.node.messages) == 200)
+    sender.send_payload(receiver, create_payload(3_000_000))
+    assert network.run_until(lambda: receiver.node.payloads, timeout_s=0.05)
 
 
 def test_misuse_raises():
@@ -207,18 +179,17 @@ def test_probes_outlast_a_burst_of_loss():
     assert network.run_until(lambda: receiver.node.messages, timeout_s=0.12)
 
 
-def test_a_new_black_hole_reduces_the_chunk_size_and_still_carries_large_chunks():
+def test_a_new_black_hole_reduces_the_chunk_size_and_loses_no_payload():
     network = VirtualNetwork()
     sender, receiver = network.add_pair()
-    chunks = create_chunks(50)
-    for mtu in (1500, 1290, 1290, 1290):
+    payload = create_payload(70_000)
+    for mtu in (1500, 1290, 1290):
         network.conditions.mtu = mtu
-        receiver.node.chunks.clear()
-        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.GRADIENTS)
+        sender.send_payload(receiver, payload)
         network.run_for(2)
-    assert receiver.node.chunks == list_chunks(chunks)
+        assert receiver.node.payloads.pop() == (0, payload.tobytes())
     assert sender.node.events[-1] == PathMtuReduced("server:1", 1280)
-    assert sender.endpoint.get_chunk_size() == 1280 - PACKET_OVERHEAD - TRAILER_SIZE
+    assert sender.endpoint.get_chunk_size() == 1280 - PACKET_OVERHEAD
 
 
 @pytest.mark.parametrize(("size", "max_round_trip_count"), [(100, 4), (10_000, 8)])

@@ -1,7 +1,5 @@
 """Event loops on loopback sockets, each in its own thread."""
 
-import functools
-import math
 import os
 import socket
 import threading
@@ -11,20 +9,16 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 
-from benchmarks.transport.processes import STOCK_BUFFER_SIZE
-from benchmarks.transport.traffic import create_config
+from benchmarks.transport import create_config
 from ltps.link.interfaces import Peer, Priority
 from ltps.link.transport import event_loop
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
 from ltps.logs.link_events import ProcessStalled, TransportCounters
-from tests.link.support import (
-    NumberedMessage,
-    Recorder,
-    create_chunks,
-    list_chunks,
-)
+from tests.link.support import NumberedMessage, Recorder, create_payload
+
+STOCK_BUFFER_SIZE = 212992
 
 
 class Host:
@@ -50,9 +44,12 @@ class Host:
         self.call_in_loop(self.network.add_peer, peer)
         self.call_in_loop(self.network.send_message, peer.peer_id, message, priority)
 
-    def send_chunks(self, peer, chunks, **options):
-        self.call_in_loop(self.network.add_peer, peer)
-        self.call_in_loop(self.network.send_chunks, peer.peer_id, chunks, Priority.ROWS, **options)
+    def send_payload(self, receiver, payload):
+        receiver.call_in_loop(receiver.network.add_peer, self.peer)
+        receiver.call_in_loop(receiver.network.accept_payloads, self.peer.peer_id)
+        self.call_in_loop(self.network.add_peer, receiver.peer)
+        self.call_in_loop(self.network.set_mtu, 9000)
+        self.call_in_loop(self.network.send_payload, receiver.peer.peer_id, 0, payload, 0)
 
     def get_counters(self):
         return self.call_in_loop(self.loop.collect_counters)
@@ -63,24 +60,14 @@ class Host:
         self.loop.close()
 
 
-@pytest.fixture(
-    params=[[], ["sender"], ["receiver", "sender"]],
-    ids=lambda names: "-".join(names) or "unthreaded",
-)
-def thread_names(request, monkeypatch):
-    min_rate = -1 if "receiver" in request.param else math.inf
-    monkeypatch.setattr(event_loop, "_MIN_READER_THREAD_RATE", min_rate)
-    monkeypatch.setattr(event_loop, "_RATE_INTERVAL_S", 0)
-    return request.param
-
-
-@pytest.fixture
-def create_host(thread_names):
-    """A server uses I/O threads and a worker does not."""
+@pytest.fixture(params=["worker", "server"])
+def create_host(request, monkeypatch):
+    """A server runs its socket on a thread, and a worker does not."""
+    monkeypatch.setattr(event_loop, "_MIN_IO_THREAD_CPU_COUNT", 1)
     hosts = []
 
     def create(**options):
-        hosts.append(Host(len(hosts), "server" if thread_names else "worker", **options))
+        hosts.append(Host(len(hosts), request.param, **options))
         return hosts[-1]
 
     yield create
@@ -112,57 +99,29 @@ def capture_datagram(sender, peer_id, plain_socket):
 
 
 @pytest.mark.parametrize("mtu", [576, 1500, 9000])
-@pytest.mark.parametrize("protect", [False, True])
-def test_messages_and_repaired_chunks_survive_all_faults(create_host, mtu, protect):
+def test_messages_and_payloads_survive_all_faults(create_host, mtu):
     rule = FaultRule(drop=0.2, duplicate=0.1, duplicate_delay_ms=20, reorder=0.1, corrupt=0.05)
     sender, receiver = create_host(mtu=mtu, rule=rule), create_host(mtu=mtu, rule=rule)
-    chunks = create_chunks(2000, 16, sender.network.get_chunk_size())
+    payload = create_payload(1000 * mtu)
     messages = [NumberedMessage(number, os.urandom(number**3)) for number in range(60)]
-    sender.send_chunks(receiver.peer, chunks, repair=True, protect=protect)
+    sender.send_payload(receiver, payload)
     for message in messages:
         sender.send_message(receiver.peer, message)
-    wait_until(lambda: len(receiver.node.messages) >= 60 and len(set(receiver.node.chunks)) >= 2000)
+    wait_until(lambda: len(receiver.node.messages) >= 60 and receiver.node.payloads)
     assert receiver.node.messages == messages
-    assert set(receiver.node.chunks) == set(list_chunks(chunks))
+    assert receiver.node.payloads == [(0, payload.tobytes())]
     assert receiver.get_counters().rejected_datagram_count > 0
     assert sender.get_counters().fault_counts["dropped"] > 0
 
 
 def test_parity_recovers_lost_chunks_of_several_senders(create_host):
     receiver, senders = create_host(), [create_host(rule=FaultRule(drop=0.1)) for _ in range(3)]
-    expected = set()
-    for count in range(100, 160):
-        sender, chunks = senders[count % 3], create_chunks(count, 16)
-        expected.update(list_chunks(chunks))
-        arguments = receiver.peer.peer_id, NumberedMessage(count)
-        on_sent = functools.partial(sender.network.send_message, *arguments)
-        sender.send_chunks(receiver.peer, chunks, protect=True, on_sent=on_sent)
-        wait_until(lambda message=arguments[1]: message in receiver.node.messages)
-    received = receiver.node.chunks
-    assert len(received) == len(expected.intersection(received)) > 0.96 * len(expected)
-    assert receiver.node.recovered_count > 0.05 * len(expected)
-
-
-def test_fault_rules_leave_the_io_threads_on(create_host, thread_names):
-    previous_threads = set(threading.enumerate())
-    host = create_host(rule=FaultRule(drop=0.1))
-    host.get_counters()
-    names = {thread.name for thread in set(threading.enumerate()) - previous_threads}
-    expected = {f"ltps-{name}" for name in thread_names if len(os.sched_getaffinity(0)) >= 3}
-    assert names & {"ltps-sender", "ltps-receiver"} == expected
-
-
-@pytest.mark.parametrize("thread_names", [["sender"]], indirect=True)
-def test_a_reader_thread_that_starts_during_a_transfer_loses_nothing(create_host, monkeypatch):
-    monkeypatch.setattr(event_loop, "_MIN_IO_THREAD_CPU_COUNT", 1)
-    sender, receiver, chunks = create_host(), create_host(), create_chunks(20_000, 16)
-    sender.send_chunks(receiver.peer, chunks, repair=True)
-    wait_until(lambda: receiver.node.chunks)
-    monkeypatch.setattr(event_loop, "_MIN_READER_THREAD_RATE", -1)
-    wait_until(lambda: receiver.loop._socket._reader)
-    wait_until(lambda: len(set(receiver.node.chunks)) == len(chunks))
-    assert set(receiver.node.chunks) == set(list_chunks(chunks))
-    assert receiver.get_counters().duplicate_datagram_count == 0
+    expected = [(0, create_payload(count * 1416, count).tobytes()) for count in range(100, 160)]
+    for index, (_, data) in enumerate(expected):
+        senders[index % 3].send_payload(receiver, np.frombuffer(data, np.uint8))
+        wait_until(lambda count=index: len(receiver.node.payloads) > count)
+    assert receiver.node.payloads == expected
+    assert receiver.get_counters().recovered_chunk_count > 0
 
 
 def test_duplicates_are_identical_except_for_one_corrupt_bit(create_host, plain_socket):
@@ -216,20 +175,16 @@ def test_a_removed_peer_never_gets_a_second_sequence_of_nonces(plain_socket):
     send_and_remove()
     send_and_remove()
     assert loop.collect_counters().sent_datagram_count == 1
-    loop.network._removed_addresses.clear()
-    with pytest.raises(RuntimeError, match="would reuse nonces"):
-        send_and_remove()
-    assert loop.collect_counters().sent_datagram_count == 1
     loop.close()
 
 
-def test_credit_protects_a_stock_buffer_while_the_receiver_blocks(create_host):
+def test_receive_budget_protects_a_stock_buffer_while_the_receiver_blocks(create_host):
     receiver, senders = create_host(), [create_host() for _ in range(4)]
     for sender in senders:
-        sender.send_chunks(receiver.peer, create_chunks(3000))
+        sender.send_payload(receiver, create_payload(4_200_000))
     for _ in range(3):
         receiver.call_in_loop(time.sleep, 0.1)
-    wait_until(lambda: len(receiver.node.chunks) == 12000)
+    wait_until(lambda: len(receiver.node.payloads) == 4)
     assert receiver.get_counters().socket_overflow_count == 0
     assert any(isinstance(event, ProcessStalled) for event in receiver.node.events)
 
@@ -269,9 +224,14 @@ def test_discovery_from_an_earlier_run_is_not_delivered(create_host, plain_socke
     address = plain_socket.getsockname()
     earlier.call_in_loop(earlier.network.send_unreliable, address, NumberedMessage(1))
     plain_socket.sendto(plain_socket.recv(2000), receiver.loop.address)
-    plain_socket.recv(2000)  # The status that only a live sender can answer.
+    plain_socket.recv(2000)  # The probe that only a live sender can answer.
     assert receiver.get_counters().received_datagram_count == 1
     assert receiver.node.messages == []
+
+
+def count_refused_datagrams(host):
+    counters = host.get_counters()
+    return counters.rejected_datagram_count + counters.unknown_source_count
 
 
 def test_mutated_and_random_datagrams_are_rejected(create_host, plain_socket):
@@ -287,7 +247,7 @@ def test_mutated_and_random_datagrams_are_rejected(create_host, plain_socket):
         mutations = (flipped, prefix + noise, prefix, original + noise)
         plain_socket.sendto(mutations[count % 4], receiver.loop.address)
         if count % 50 == 0:
-            wait_until(lambda n=count: receiver.get_counters().rejected_datagram_count == n)
+            wait_until(lambda n=count: count_refused_datagrams(receiver) == n)
     assert receiver.node.messages == []
     plain_socket.sendto(original, receiver.loop.address)
     wait_until(lambda: receiver.node.messages == [NumberedMessage(1, b"plaintext")])

@@ -6,14 +6,13 @@ import os
 import pytest
 
 from benchmarks import testbed
-from benchmarks.transport.traffic import create_config as create_link_config
+from benchmarks.transport import create_config as create_link_config
 from ltps.link.protocol.wire import PACKET_OVERHEAD
-from ltps.link.interfaces import Priority
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, create_config, run_scenario
 from ltps.simulation.__main__ import run_seed
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS
-from tests.link.support import NumberedMessage, create_chunks, list_chunks
+from tests.link.support import NumberedMessage, create_payload
 from tests.link.virtual_network import Conditions, VirtualNetwork
 
 SCRIPT = """
@@ -132,18 +131,18 @@ def test_messages_cross_a_narrow_path_without_limiting_the_chunk_size():
     assert sender.node.events == [] and get_mtu(sender) == 9000
 
 
-def test_a_process_with_a_small_mtu_exchanges_the_protected_chunks_of_a_larger_one():
+def test_a_process_with_a_small_mtu_exchanges_the_payloads_of_a_larger_one():
     network = VirtualNetwork(Conditions(0.1))
     small = network.add_process("a", create_link_config(mtu=1500))
     large = network.add_process("b", create_link_config(mtu=9000))
-    small.endpoint.add_peer(large.peer)
-    large.endpoint.add_peer(small.peer)
+    small.add_peer(large)
+    large.add_peer(small)
     probe_path(network, small, large)
-    chunks = create_chunks(100, 5000, 8904)
+    payload = create_payload(700_000)
     for sender, receiver in [(small, large), (large, small)]:
-        sender.endpoint.send_chunks(receiver.peer.peer_id, chunks, Priority.ROWS, protect=True)
+        sender.send_payload(receiver, payload)
         network.run_for(1)
-        assert receiver.node.chunks == list_chunks(chunks)
+        assert receiver.node.payloads == [(0, payload.tobytes())]
 
 
 @pytest.mark.parametrize("inter_site_mtu", [1280, 1500, 9000])

@@ -6,13 +6,14 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from benchmarks.transport.traffic import ProcessResult, Traffic, TrafficNode, create_config
+from benchmarks.transport import create_config
 from ltps.config.schema import JobConfig
-from ltps.link.protocol.wire import PACKET_OVERHEAD, TIMESTAMP_MODULUS, Burst, count_units
-from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Peer
+from ltps.link.protocol.wire import BASE_MTU, IP_UDP_HEADER_SIZE
+from ltps.link.simulated import SimulatedEndpoint
 from ltps.simulation.scheduler import Scheduler
 from tests.link.support import Recorder
+from tests.link.traffic import ProcessResult, Traffic, TrafficNode
 
 ETHERNET_HEADER_SIZE = 14
 TIME_RESOLUTION_S = 250e-6
@@ -55,30 +56,38 @@ class VirtualProcess:
         self.node = Recorder()
         self.peer = Peer(network.random.randbytes(16), ("192.0.2.1", index), "server", index, site)
         capacity = network.conditions.receive_capacity
-        self.endpoint = Endpoint(config, self.peer.peer_id, self.node, capacity)
+        self.endpoint = SimulatedEndpoint(config, self.peer.peer_id, self.node, capacity)
         self.endpoint.set_identity(self.peer)
+        self.endpoint.set_mtu(config.transport.mtu)
         self.iteration_count, self.mtu = 0, config.transport.mtu
         self.egress_mtu = math.inf
-        self.clock_offset_us = network.random.randrange(TIMESTAMP_MODULUS)
+        self._clock_rate = 1 + index * network.conditions.clock_drift
         self._network, self._scheduler = network, network.scheduler
-        self._bursts: list[Burst] = []
+        self._bursts = []
         self._queued_count = 0
         self._wake_time, self._resume_time = math.inf, 0.0
+
+    def add_peer(self, other: "VirtualProcess") -> None:
+        self.endpoint.add_peer(other.peer)
+        self.endpoint.accept_payloads(other.peer.peer_id)
+
+    def send_payload(self, other: "VirtualProcess", payload, priority=0, tag=0) -> None:
+        self.endpoint.send_payload(other.peer.peer_id, tag, payload, priority)
 
     def block(self, duration_s: float) -> None:
         self._resume_time = self._scheduler.now + duration_s
 
-    def enqueue_burst(self, burst: Burst) -> None:
+    def enqueue_burst(self, source: Peer, burst: list[bytes]) -> None:
         count = 0
-        for size in burst.get_payload_sizes():
+        for size in map(len, burst):
             if self._queued_count < self._network.conditions.receive_capacity:
                 # Linux charges 832 bytes for a small datagram, 2,304 at 1,500 and 16,640 at 9,000.
-                self._queued_count += 0.36 if size <= 200 else 1 + 1.24 * (count_units(size) - 1)
+                self._queued_count += 0.36 if size <= 256 else 1 + 1.24 * (size // BASE_MTU)
                 count += 1
         self._network.overflow_count += len(burst) - count
         if not count:
             return
-        self._bursts.append(burst if count == len(burst) else burst.select_datagrams(range(count)))
+        self._bursts.append((burst[:count], source.address, self._scheduler.now * self._clock_rate))
         if len(self._bursts) == 1:
             self.wake_at(self._scheduler.now)
 
@@ -97,10 +106,15 @@ class VirtualProcess:
             self.iteration_count += 1
             bursts, self._bursts, self._queued_count = self._bursts, [], 0
             for burst in bursts:
-                self.endpoint.receive_burst(burst, self.node, now)
-            timer = min(self.node.poll(now), self.endpoint.poll(now))
-            for burst in self.endpoint.take_bursts():
-                self._network.send_burst(self, burst)
+                self.endpoint.receive_datagrams(*burst, now * self._clock_rate)
+            self.endpoint.deliver_inputs(self.node, now)
+            timer = self.node.poll(now)
+            runs, link_timer = self.endpoint.take_datagrams(now * self._clock_rate)
+            timer = min(timer, link_timer / self._clock_rate)
+            for remote, datagrams in runs:
+                self._network.send_burst(
+                    self, self._network.processes[remote.address[1]], datagrams
+                )
         self.wake_at(timer)
 
 
@@ -122,8 +136,8 @@ class VirtualNetwork:
         first, second = (
             self.add_process(site, create_config(**transport_options)) for site in "ab"
         )
-        first.endpoint.add_peer(second.peer)
-        second.endpoint.add_peer(first.peer)
+        first.add_peer(second)
+        second.add_peer(first)
         return first, second
 
     def run_until(self, is_done: Callable[[], object], timeout_s: float = 60) -> bool:
@@ -141,20 +155,20 @@ class VirtualNetwork:
         results = [ProcessResult() for _ in self.processes]
         for index, process in enumerate(self.processes):
             peers = [self.processes[other].peer for other in traffic.list_neighbors(index)]
-            process.node = TrafficNode(traffic, index, process.endpoint, peers, 0, results[index])
-            process.node.block = process.block
+            process.node = TrafficNode(traffic, index, process.endpoint, peers, results[index])
         return results
 
     def get_overflow_fraction(self) -> float:
         return self.overflow_count / self.sent_count
 
-    def send_burst(self, source: VirtualProcess, burst: Burst) -> None:
+    def send_burst(
+        self, source: VirtualProcess, destination: VirtualProcess, burst: list[bytes]
+    ) -> None:
         conditions, now, draw = self.conditions, self.scheduler.now, self.random.random
-        destination = self.processes[burst.address[1]]
         deliveries = defaultdict(list)
-        for index, size in enumerate(burst.get_payload_sizes()):
+        for index, size in enumerate(map(len, burst)):
             self.sent_count += 1
-            size += PACKET_OVERHEAD
+            size += IP_UDP_HEADER_SIZE
             assert size <= source.mtu
             delay_s = self._enqueue_packet(source.peer, destination.peer, size)
             if conditions.burst_probability and draw() < conditions.burst_probability:
@@ -177,14 +191,8 @@ class VirtualNetwork:
         for entries in deliveries.values():
             entries.sort()
             delay_s = entries[-1][0]
-            part = burst.select_datagrams([index for _, index in entries])
-            part.peer_id, part.address = source.peer.peer_id, source.peer.address
-            offset_us = destination.clock_offset_us - source.clock_offset_us
-            index_difference = destination.peer.index - source.peer.index
-            offset_us += int(index_difference * conditions.clock_drift * now * 1e6)
-            part.arrival_time = now + delay_s
-            part.transit_us = (int(delay_s * 1e6) + offset_us) % TIMESTAMP_MODULUS
-            self.scheduler.call_later(delay_s, destination.enqueue_burst, part)
+            part = [burst[index] for _, index in entries]
+            self.scheduler.call_later(delay_s, destination.enqueue_burst, source.peer, part)
 
     def _compute_host_delay(self, host: Peer, time: float) -> float:
         """A host collects packets for 1 ms, and delivers each batch after a random delay."""

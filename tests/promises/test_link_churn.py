@@ -1,4 +1,4 @@
-"""The `Network` contract while peers are replaced, and the link's tables grow and are reused.
+"""The `Network` contract while peers are replaced, and slots and records are reused.
 
 To run other seeds: `PROMISE_SEEDS="$(seq 100 139)" pytest tests/promises -k link_churn -n 4`.
 """
@@ -12,9 +12,9 @@ from collections import defaultdict
 import numpy as np
 import pytest
 
-from benchmarks.transport.traffic import create_config
-from ltps.link.interfaces import ChunkBatch, Priority
-from tests.link.support import NumberedMessage, Recorder, list_chunks
+from benchmarks.transport import create_config
+from ltps.link.interfaces import Priority
+from tests.link.support import NumberedMessage, Recorder
 from tests.link.virtual_network import Conditions, VirtualNetwork, VirtualProcess
 from tests.promises.record import SEEDS
 
@@ -26,16 +26,15 @@ class ChurningNode(Recorder):
         super().__init__()
         self._cluster, self._process = cluster, process
         self.messages_by_channel = defaultdict(list)
-        self.recovery_flags = defaultdict(list)
-        """`is_recovered` of each delivery, by source and chunk."""
+        self.payloads_by_source = defaultdict(list)
 
     def handle_message(self, source, message, now):
         self.messages_by_channel[source, message.number].append(message.data)
         self._cluster.run_nested_operation(self._process)
 
-    def handle_chunks(self, source, chunks, now):
-        for chunk in list_chunks(chunks):
-            self.recovery_flags[source, chunk].append(chunks.is_recovered)
+    def handle_payload(self, source, tag, payload, counts, now):
+        self.payloads_by_source[source, tag].append(payload.tobytes())
+        self._cluster.run_nested_operation(self._process)
 
 
 class ChurningCluster:
@@ -43,9 +42,8 @@ class ChurningCluster:
         self.network, self.random = network, network.random
         self.processes = [self._add_process() for _ in range(process_count)]
         self.sent_messages = defaultdict(list)
-        self.sent_chunks = {}
-        """By transfer: source, destination, chunks and `repair`."""
-        self.unsent_transfers = set()
+        self.sent_payloads = []
+        """By tag: source, destination and data."""
 
     def _add_process(self) -> VirtualProcess:
         process = self.network.add_process(self.random.choice("aabcde"), create_config())
@@ -66,31 +64,21 @@ class ChurningCluster:
             source.endpoint.send_message(destination.peer.peer_id, message, priority)
             self.sent_messages[source, destination, priority].append(data)
         elif draw < 0.99:
-            self._send_chunks(source, destination, priority)
+            self._send_payload(source, destination)
         elif destination not in self.processes[:2]:
             self._replace_process(destination)
 
-    def _send_chunks(self, source, destination, priority) -> None:
-        count, repair = self.random.choice([0, 1, 3, 10, 60]), self.random.random() < 0.6
+    def _send_payload(self, source, destination) -> None:
+        size = self.random.choice([1, 3, 10, 60]) * self.random.randrange(20, 1401)
         generator = np.random.default_rng(self.random.getrandbits(64))
-        batch = ChunkBatch(
-            generator.integers(0, 256, (count, 1400), np.uint8).view(),
-            generator.integers(20, 1401, count, np.int32),
+        payload = generator.integers(0, 256, size, np.uint8).view()
+        destination.add_peer(source)
+        source.send_payload(
+            destination, payload, self.random.randrange(64), len(self.sent_payloads)
         )
-
-        transfer = len(self.sent_chunks)
-
-        def handle_sent():
-            self.unsent_transfers.remove(transfer)
-            self.run_nested_operation(source)
-
-        options = {"repair": repair, "protect": self.random.random() < 0.5}
-        peer_id = destination.peer.peer_id
-        source.endpoint.send_chunks(peer_id, batch, priority, on_sent=handle_sent, **options)
-        self.sent_chunks[transfer] = source, destination, list_chunks(batch), repair
-        self.unsent_transfers.add(transfer)
-        # A kernel that still reads a released buffer delivers a chunk that was never sent.
-        weakref.finalize(batch.payloads, batch.payloads.base.fill, 0)
+        self.sent_payloads.append((source, destination, payload.tobytes()))
+        # A kernel that still reads a released buffer delivers data that was never sent.
+        weakref.finalize(payload, payload.base.fill, 0)
 
     def _replace_process(self, process: VirtualProcess) -> None:
         """The old process keeps sending for a while, as one that was paused and evicted does."""
@@ -133,20 +121,14 @@ def test_churn_loses_and_repeats_nothing(seed, process_count):
         received = destination.node.messages_by_channel.pop((source.peer.peer_id, priority), [])
         is_complete = {source, destination} <= survivors
         assert received == (expected if is_complete else expected[: len(received)])
-    for transfer, (source, destination, chunks, repair) in cluster.sent_chunks.items():
-        flags = destination.node.recovery_flags
-        deliveries = [flags.pop((source.peer.peer_id, chunk), []) for chunk in chunks]
-        # The only allowed duplicate is an original after its copy from parity.
-        assert repair or all(len(item) <= 1 or item == [True, False] for item in deliveries)
-        if {source, destination} <= survivors:
-            assert transfer not in cluster.unsent_transfers
-            assert not repair or all(deliveries)
+    for tag, (source, destination, data) in enumerate(cluster.sent_payloads):
+        received = destination.node.payloads_by_source.pop((source.peer.peer_id, tag), [])
+        assert received == [data] or (not received and not {source, destination} <= survivors)
     sent_count = network.sent_count
     network.run_for(10)
     assert network.sent_count == sent_count
     for process in network.processes:
-        assert not process.node.messages_by_channel and not process.node.recovery_flags
+        assert not process.node.messages_by_channel and not process.node.payloads_by_source
         assert process.endpoint.collect_counters().rejected_datagram_count == 0
-        shared = process.endpoint.tables.shared
-        assert (shared.used_span_count, shared.pool.reserved_count) == (1, 0)
-        assert not process.endpoint._transfers.transfers
+        assert not process.endpoint.has_undelivered_data()
+        assert process.endpoint.count_unsent_bytes() == 0

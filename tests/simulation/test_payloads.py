@@ -37,6 +37,7 @@ def forward_payload(seed):
     relay_peer, relay.next_peer = (slot.process._socket.owner for slot in slots[1:])
     relay.flows.add_peer(relay.next_peer)
     server.flows.add_peer(relay_peer)
+    server.flows.accept_payloads(relay_peer.peer_id)
     payload = worker.flows.allocate_payload(relay_peer.peer_id, 100_000)
     payload[:] = np.arange(len(payload)) % 251
     slots[0].process.call_soon(

@@ -13,7 +13,7 @@ WHOLE_FILES = {
     "first_step later_stages loss_limit outbox rerouting step_description",
     "faults": "fault_injector",
     "launcher": "config event_log imports log_sync releases supervisor",
-    "link": "endpoint parity parsers shared_memory",
+    "link": "endpoint host_network parsers",
     "recovery": "connectivity drain_requests lost_relays membership rebalancing replica_sites",
     "simulation": "lost_readers reader_tracker",
     "storage": "dynamic_table export fuzz initializers model optimizers parts slots store "
@@ -26,7 +26,7 @@ WHOLE_FILES = {
 """By directory, the NAME of each test_NAME.py. Tests that use the `jobs` fixture are omitted."""
 SAMPLED_FILES = {
     "exchange": "bucket_seeds late_workers private_stage",
-    "flow": "delivery flow_socket host_flows rates",
+    "link": "delivery rates udp_endpoint",
     "recovery": "run_tracker simulated_handovers",
     "simulation": "average_metrics relays seeds sequential_steps",
     "training": "loader_positions loop_counters remote_table script_variables",

@@ -1,21 +1,23 @@
-import functools
 import os
 import queue
 import random
 import resource
 import select
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import pytest
 
-from ltps.exchange.wire.messages import Bundle
-from ltps.link.transport.host_flows import HostFlows
-from ltps.link.transport.payload_arena import IDLE_TIMEOUT_S, PayloadArena
-from ltps.flow.payload_channel import PayloadChannel
-from ltps.link.transport.host_network import HostNetwork, create_listener
 from ltps.link.transport.event_counter import EventCounter
+from ltps.link.transport.host_network import HostNetwork, authenticate_peer, create_listener
+from ltps.link.transport.payload_arena import IDLE_TIMEOUT_S, PayloadArena
+from tests.link.support import NumberedMessage
+
+RELAY_ID, WORKER_ID, OTHER_ID = (bytes([index]) * 16 for index in range(3))
 
 
 class LocalProcess:
@@ -23,22 +25,21 @@ class LocalProcess:
 
     def __init__(self, peer_id):
         self.peer_id, self.callbacks, self.received = peer_id, queue.Queue(), []
-        self.arena, self.wakeup, self.remote_flows = PayloadArena(), EventCounter(), mock.Mock()
-        loop = SimpleNamespace(network=self, call_soon=self.callbacks.put)
-        open_channel = functools.partial(PayloadChannel, self.arena, self.wakeup.descriptor)
-        self.network = HostNetwork(loop, open_channel)
+        self.arena, self.wakeup = PayloadArena(), EventCounter()
+        self.endpoint = mock.Mock(peer_id=peer_id, wakeup=self.wakeup)
+        loop = SimpleNamespace(network=self.endpoint, call_soon=self.callbacks.put)
+        self.network = HostNetwork(loop, self.arena)
         self.network.node = SimpleNamespace(
             handle_payload=lambda _, tag, payload, *__: self.received.append((tag, payload)),
             handle_message=lambda _, message, __: self.received.append(message),
             poll=lambda _: 0.0,
         )
         self.network.on_exit = self.received.append
-        self.flows = HostFlows(self.remote_flows, self.network, self.arena)
 
     def send_values(self, peer, tag, size):
-        payload = self.flows.allocate_payload(peer.peer_id, size)
+        payload = self.network.allocate_payload(peer.peer_id, size)
         payload[:] = tag % 251
-        self.flows.send_payload(peer.peer_id, tag, payload, 0)
+        self.network.send_payload(peer.peer_id, tag, payload, 0)
         self.network.poll(0.0)
 
     def receive_items(self):
@@ -51,10 +52,11 @@ class LocalProcess:
 
 
 @pytest.fixture
-def processes():
-    listener, relay = create_listener(), LocalProcess(b"r")
+def processes(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)  # As on conda-forge's Python.
+    listener, relay = create_listener(), LocalProcess(RELAY_ID)
     relay.network.accept_peers(listener, b"secret")
-    workers = [LocalProcess(b"a"), LocalProcess(b"b")]
+    workers = [LocalProcess(WORKER_ID), LocalProcess(OTHER_ID)]
     for worker in workers:
         worker.network.connect_peer(listener.getsockname(), b"secret")
         relay.callbacks.get(timeout=30)(0.0)
@@ -100,11 +102,15 @@ def test_steady_state_has_no_page_faults(processes):
 def test_workers_share_one_copy_until_the_last_one_drops_it(processes, is_allocated_there):
     relay, first, second = processes
     size = 1 << 20
-    memory = relay.flows.allocate_payload(b"a", size) if is_allocated_there else np.empty(size, "B")
+    memory = (
+        relay.network.allocate_payload(WORKER_ID, size)
+        if is_allocated_there
+        else np.empty(size, "B")
+    )
     memory[:] = expected = np.arange(size) % 251
     view = memory[64:]
     for worker in (first, second):
-        relay.flows.send_payload(worker.peer_id, 1, view, 0)
+        relay.network.send_payload(worker.peer_id, 1, view, 0)
     relay.network.poll(0.0)
     assert relay.count_resident_bytes() < 1.1 * size
     del memory, view
@@ -126,16 +132,16 @@ def test_a_payload_wakes_the_peer_but_a_release_does_not(processes):
 
 def test_payloads_and_messages_arrive_in_order_before_the_exit(processes):
     relay, worker, _ = processes
-    message = Bundle(generation=1, epoch=0, messages=[])
+    message = NumberedMessage(1, os.urandom(3 << 20))
     worker.send_values(relay, 1, 50)
-    worker.network.send_message(b"r", message)
+    worker.network.send_message(RELAY_ID, message)
     worker.send_values(relay, 2, 50)
     shut_down_channel(worker, relay)
     first, received_message, second, exited_id = relay.receive_items()
-    assert (first[0], received_message, second[0], exited_id) == (1, message, 2, b"a")
+    assert (first[0], received_message, second[0], exited_id) == (1, message, 2, WORKER_ID)
     assert (second[1] == 2).all()
     relay.send_values(worker, 3, 50)
-    assert not relay.remote_flows.mock_calls
+    assert not relay.endpoint.mock_calls
 
 
 def test_payloads_that_overflow_the_socket_arrive(processes):
@@ -161,11 +167,49 @@ def test_the_memory_that_a_dead_peer_held_returns_to_the_kernel(processes):
     assert relay.count_resident_bytes() < 1 << 20
 
 
-def test_other_peers_use_the_remote_flows(processes):
-    flows, remote_flows = processes[0].flows, processes[0].remote_flows
-    payload = flows.allocate_payload(b"server", 50)
-    flows.send_payload(b"server", 1, payload, 2)
-    assert remote_flows.mock_calls == [
+def test_other_peers_use_the_endpoint(processes):
+    network, endpoint = processes[0].network, processes[0].endpoint
+    payload = network.allocate_payload(b"server", 50)
+    network.send_payload(b"server", 1, payload, 2)
+    assert endpoint.mock_calls == [
         mock.call.allocate_payload(b"server", 50),
         mock.call.send_payload(b"server", 1, payload, 2),
     ]
+
+
+def test_relay_accepts_only_a_process_that_knows_the_secret():
+    def connect_socket():
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        connection.connect(listener.getsockname())
+        return connection
+
+    relay, listener = LocalProcess(RELAY_ID), create_listener()
+    relay.network.accept_peers(listener, b"secret")
+    with connect_socket() as connection:
+        with pytest.raises(ConnectionError, match="lacks the job secret"):
+            authenticate_peer(connection, b"another job's secret", is_listener=False)
+        assert socket.recv_fds(connection, 100, 1)[:2] == (b"", [])
+    with connect_socket() as connection:  # It returns the relay's own challenge and proof.
+        for _ in range(2):
+            connection.send(connection.recv(100))
+        assert socket.recv_fds(connection, 100, 1)[:2] == (b"", [])
+    assert relay.callbacks.empty()
+    assert (
+        LocalProcess(WORKER_ID).network.connect_peer(listener.getsockname(), b"secret") == RELAY_ID
+    )
+
+
+def test_worker_waits_for_the_successor_of_a_relay_that_is_exiting():
+    listener, relay = create_listener(), LocalProcess(RELAY_ID).network
+    threads = set(threading.enumerate())
+    relay.accept_peers(listener, b"secret")
+    [accept_thread] = set(threading.enumerate()) - threads
+    relay.is_accepting = False
+    with ThreadPoolExecutor(1) as pool:
+        relay_id = pool.submit(
+            LocalProcess(WORKER_ID).network.connect_peer, listener.getsockname(), b"secret"
+        )
+        while accept_thread.is_alive() and not relay_id.done():
+            accept_thread.join(0.01)
+        LocalProcess(OTHER_ID).network.accept_peers(listener, b"secret")
+        assert relay_id.result() == OTHER_ID

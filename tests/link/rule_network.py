@@ -1,4 +1,4 @@
-"""`SimulatedFlows` on a virtual clock, with the fault rules as the network."""
+"""Connected endpoints on a virtual clock, with the fault rules as the network."""
 
 import heapq
 import itertools
@@ -6,26 +6,24 @@ import math
 
 import numpy as np
 
-from benchmarks.transport.traffic import create_config
-from ltps.flow.simulated import SimulatedFlows
+from benchmarks.transport import create_config
 from ltps.link.interfaces import Peer
+from ltps.link.simulated import SimulatedEndpoint
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
-from ltps.logs.link_events import TransportCounters
+from tests.link.support import create_payload
 
+RECEIVE_CAPACITY = 2796
 LATENCY_S = 50e-6
-
-
-def create_payload(size, seed=0):
-    return np.random.default_rng(seed).integers(0, 256, size, np.uint8)
 
 
 class VirtualHost:
     def __init__(self, index, site, config, peer_id):
         self.peer = Peer(peer_id, ("", index), "server", index, site)
         self.events = []
-        self.flows = SimulatedFlows(config, b"secret", peer_id, site, self)
-        self.flows.set_mtu(config.transport.mtu)
+        self.endpoint = SimulatedEndpoint(config, peer_id, self, RECEIVE_CAPACITY)
+        self.endpoint.set_identity(self.peer)
+        self.endpoint.set_mtu(config.transport.mtu)
         self.timer = math.inf
         self.handler_s = self.resume_time = 0.0
         """Each delivery stops the host for `handler_s`, until `resume_time`."""
@@ -40,16 +38,14 @@ class VirtualHost:
         self.events.append(event)
 
     def send_payload(self, destination, tag, payload, priority=0):
-        self.flows.send_payload(destination.peer.peer_id, tag, payload, priority)
+        self.endpoint.send_payload(destination.peer.peer_id, tag, payload, priority)
         self.timer = 0.0
 
     def get_counters(self):
-        counters = TransportCounters(0, 0, {}, 0, 0, {}, 0.0, 0)
-        self.flows.add_counters(counters)
-        return counters
+        return self.endpoint.collect_counters()
 
 
-class VirtualNetwork:
+class RuleNetwork:
     """Host i is in site `sites[i]`. A rule with a rate is one queue for all that it matches."""
 
     def __init__(self, sites="ab", rules=(), seed=0, peer_ids=None, **transport_options):
@@ -57,7 +53,9 @@ class VirtualNetwork:
         peer_ids = peer_ids or [np.random.default_rng(i).bytes(16) for i in range(len(sites))]
         self.hosts = [VirtualHost(i, site, config, peer_ids[i]) for i, site in enumerate(sites)]
         for host, other in itertools.permutations(self.hosts, 2):
-            host.flows.add_peer(other.peer)
+            host.endpoint.add_peer(other.peer)
+            host.endpoint.accept_payloads(other.peer.peer_id)
+            host.endpoint._remotes[other.peer.peer_id].connection["has_contact"] = True
         self.faults = FaultInjector(FaultFile(seed=seed))
         self.set_rules(rules)
         self.now, self.jitter_s = 1.0, 0.0
@@ -82,7 +80,7 @@ class VirtualNetwork:
         self.now = end_time
 
     def run_until_idle(self):
-        self.run_until(lambda: not any(h.flows.has_undelivered_payloads() for h in self.hosts))
+        self.run_until(lambda: not any(h.endpoint.has_undelivered_data() for h in self.hosts))
 
     def _run_event(self, end_time):
         host = min(self.hosts, key=lambda host: host.timer)
@@ -91,16 +89,18 @@ class VirtualNetwork:
             return False
         self.now = max(self.now, time)
         if arrival_time <= host.timer:
-            _, _, host, datagrams = heapq.heappop(self._arrivals)
-            host.inputs.append((datagrams, self.now))
+            _, _, host, source, datagrams = heapq.heappop(self._arrivals)
+            host.inputs.append((datagrams, source, self.now))
         if self.now < host.resume_time:
             host.timer = host.resume_time
             return True
-        for datagrams, arrival_time in host.inputs:
-            host.flows.receive_datagrams(datagrams, host, self.now, arrival_time)
+        for burst in host.inputs:
+            host.endpoint.receive_datagrams(*burst, self.now)
+        host.endpoint.deliver_inputs(host, self.now)
         host.inputs.clear()
-        runs, host.timer = host.flows.take_datagrams(self.now)
-        for peer, datagrams in runs:
+        runs, host.timer = host.endpoint.take_datagrams(self.now)
+        for remote, datagrams in runs:
+            peer = remote.peer
             destination = self.hosts[peer.index]
             datagrams = self.filter_datagrams(host, destination, datagrams)
             sizes, jitter_s = list(map(len, datagrams)), self._generator.exponential(self.jitter_s)
@@ -109,13 +109,13 @@ class VirtualNetwork:
                 if self.jitter_s:
                     time = max(time + jitter_s, self._last_arrivals.get((host, peer), 0.0))
                     self._last_arrivals[host, peer] = time
-                arrival = time, next(self._serials), destination
+                arrival = time, next(self._serials), destination, host.peer.address
                 heapq.heappush(self._arrivals, (*arrival, [datagrams[i] for i in indices]))
         return True
 
 
 def create_scenario_network(scenario, seed=0, extra_rules=()):
-    """Return the links of a scenario of `benchmarks.transport.flows`."""
+    """Return the links of a scenario of `benchmarks.transport`."""
     names, queue = "abc"[: scenario.site_count], {"buffer_kb": scenario.buffer_kb}
     rules = [
         {"source": f"site:{source}", "destination": f"site:{destination}", **queue}
@@ -126,7 +126,7 @@ def create_scenario_network(scenario, seed=0, extra_rules=()):
     rules.append({"destination": "server:0", "rate_mbit": scenario.host_mbit or None, **queue})
     sites = (names * scenario.host_count)[: scenario.host_count]
     options = {"mtu": scenario.mtu, "error_correction": scenario.error_correction}
-    network = VirtualNetwork(sites, [*rules, *extra_rules], seed, **options)
+    network = RuleNetwork(sites, [*rules, *extra_rules], seed, **options)
     for host in network.hosts:
         host.handler_s = scenario.handler_ms / 1000
     return network

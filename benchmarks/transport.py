@@ -1,11 +1,12 @@
-"""Times bursts of payloads through `ltps.flow`, between processes in network namespaces.
+"""Times bursts of payloads through the transport, between processes in network namespaces.
 
-Run `python -m benchmarks.transport.flows SCENARIO...` as root. In each step, every sender queues
+Run `python -m benchmarks.transport SCENARIO...` as root. In each step, every sender queues
 its payloads at the same time, and the step's time is that of the last delivery at any receiver.
 """
 
 import argparse
 import contextlib
+import ctypes
 import dataclasses
 import itertools
 import json
@@ -15,16 +16,17 @@ import socket
 import time
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from benchmarks.testbed import Testbed
-from benchmarks.transport.processes import enter_namespace
-from benchmarks.transport.traffic import create_config
-from ltps.link.protocol import flow_socket, wire  # noqa: F401  Loads the kernels before the fork.
+from ltps.config.schema import ClusterSection, JobConfig, JobSection, TransportSection
 from ltps.launcher.connection import NullSink
 from ltps.launcher.runtime import configure_allocator
 from ltps.link.interfaces import Peer
+from ltps.link.protocol import wire
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
@@ -83,6 +85,22 @@ SCENARIOS = {
 }
 
 
+def create_config(
+    sender_count: int = 1, mtu: int = wire.BASE_MTU, **transport_options: Any
+) -> JobConfig:
+    return JobConfig(
+        job=JobSection(script=Path(__file__)),
+        cluster=ClusterSection(worker_count=2, shard_count=2 * sender_count, sites=["a", "b"]),
+        transport=TransportSection(mtu=mtu, **transport_options),
+    )
+
+
+def enter_namespace(testbed: Testbed, host: int) -> None:
+    with open(f"/run/netns/{testbed.get_host_namespace(host)}") as file:
+        if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), 0):
+            raise OSError(ctypes.get_errno(), f"setns failed for host={host}")
+
+
 class TrafficNode:
     def __init__(
         self,
@@ -113,7 +131,7 @@ class TrafficNode:
                 return now
             for index, peer in itertools.product(range(len(self._payloads)), self._destinations):
                 tag = self._step * len(self._payloads) + index
-                self._loop.flows.send_payload(peer.peer_id, tag, self._payloads[index], 0)
+                self._loop.network.send_payload(peer.peer_id, tag, self._payloads[index], 0)
             self._step += 1
         return self._start_times[self._step]
 
@@ -126,16 +144,14 @@ def run_host(scenario: Scenario, testbed: Testbed, index: int, pipe: Connection)
     rules = [FaultRule(delay_ms=scenario.delay_ms)] if scenario.delay_ms else []
     address, site = (testbed.get_address(index), 0), "abc"[index % scenario.site_count]
     loop = EventLoop(config, b"secret", address, NullSink(), FaultInjector(FaultFile(rule=rules)))
-    flows, identity = (
-        loop.open_flows(site),
-        Peer(loop.network.peer_id, loop.address, "server", index, site),
-    )
+    identity = Peer(loop.network.peer_id, loop.address, "server", index, site)
     loop.network.set_identity(identity)
-    flows.set_mtu(scenario.mtu)
+    loop.network.set_mtu(scenario.mtu)
     pipe.send(identity)
     peers, start_times = pipe.recv()
     for peer in peers:
-        flows.add_peer(peer)
+        loop.network.add_peer(peer)
+        loop.network.accept_payloads(peer.peer_id)
     destinations = [peers[other] for other in scenario.list_destinations(index)]
     node, start_cpu_s = TrafficNode(scenario, loop, destinations, start_times), time.process_time()
     loop.run(node)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 
 def test_every_payload_arrives_within_a_byte_budget():
-    command = [sys.executable, "-m", "benchmarks.transport.flows", "one-payload", "--steps=10"]
+    command = [sys.executable, "-m", "benchmarks.transport", "one-payload", "--steps=10"]
     output = subprocess.check_output(command, text=True, cwd=Path(__file__).parents[2])
     result = dict(item.split("=") for item in output.split()[1:])
     assert result["undelivered_count"] == "0"

@@ -5,13 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from benchmarks.transport.flows import SCENARIOS
-from tests.flow.virtual_network import (
-    VirtualNetwork,
-    create_payload,
+from benchmarks.transport import SCENARIOS
+from tests.link.rule_network import (
+    RuleNetwork,
     create_scenario_network,
     run_steps,
 )
+from tests.link.support import create_payload
 
 REFERENCE = replace(SCENARIOS["reference"], host_count=4, site_count=2)
 
@@ -63,7 +63,7 @@ def test_parity_saves_the_round_trips_of_a_tail():
 
 
 def test_lossless_path_carries_only_chunks():
-    network = VirtualNetwork(rules=[{"delay_ms": 1}])
+    network = RuleNetwork(rules=[{"delay_ms": 1}])
     sender, receiver = network.hosts
     for tag in range(20):
         sender.send_payload(receiver, tag, create_payload(10 * 1416))
@@ -71,8 +71,26 @@ def test_lossless_path_carries_only_chunks():
     assert sender.get_counters().sent_bytes_by_site == {"b": 20 * 10 * 1500}
 
 
+def test_parity_stops_when_the_loss_does():
+    network = RuleNetwork(rules=[{"drop": 0.1, "delay_ms": 1}])
+    sender, receiver = network.hosts
+
+    def measure_overhead(payload_count):
+        start_size = sender.get_counters().sent_bytes_by_site["b"]
+        for tag in range(payload_count):
+            sender.send_payload(receiver, tag, create_payload(40 * 1416))
+            network.run_until_idle()
+        size = sender.get_counters().sent_bytes_by_site["b"] - start_size
+        return size / (payload_count * 40 * 1500) - 1
+
+    assert 0.15 < measure_overhead(50) < 0.5
+    network.set_rules([{"delay_ms": 1}])
+    measure_overhead(150)
+    assert measure_overhead(10) == 0
+
+
 def test_site_rate_is_divided_among_the_senders():
-    network = VirtualNetwork("aab", site_rate_mbit=80)
+    network = RuleNetwork("aab", site_rate_mbit=80)
     *senders, receiver = network.hosts
     start_time = network.now
     for sender in senders:

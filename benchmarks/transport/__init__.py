@@ -1,1 +1,0 @@
-"""Benchmarks of the datagram layer alone; see docs/transport-benchmarks.md."""
