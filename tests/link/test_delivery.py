@@ -185,8 +185,9 @@ def test_damaged_and_replayed_datagrams_are_counted_and_change_nothing():
     receiver.endpoint.deliver_inputs(receiver, network.now)
     assert get_payloads(receiver) == [(1, payload.tobytes())]
     counters, count = receiver.get_counters(), len(originals)
-    assert counters.rejected_datagram_count == 3 * count
-    assert counters.unknown_source_count == counters.duplicate_datagram_count == count
+    # Random bytes have an unknown source, unless they pass for a control datagram.
+    assert counters.rejected_datagram_count + counters.unknown_source_count == 4 * count
+    assert 0.95 * count < counters.unknown_source_count <= counters.duplicate_datagram_count == count
     sender.endpoint.receive_datagrams(originals, receiver.peer.address, network.now, network.now)
     sender.endpoint.deliver_inputs(sender, network.now)  # A reflection.
     assert not sender.deliveries

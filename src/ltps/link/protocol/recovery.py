@@ -30,8 +30,9 @@ _LOST_PACKET_LIFETIME_S = 0.03
 """A lost packet is remembered for this long, in case it was only reordered."""
 _MAX_SEGMENT_FAILURE_COUNT = 8
 _SEGMENTATION_PAUSE_S = 30.0
-_BURST_PROBE_COUNT = 16
-"""Up to this probe, the copies grow in number, to outlast a burst of loss."""
+_BACKOFF_PROBE_COUNT = 16
+_MIN_BURST_SILENCE_S, _MAX_BURST_COUNT = 0.03, 4
+"""After this silence, so many probes have many copies, to outlast a burst of loss."""
 _MIN_OUTAGE_S, _MIN_OUTAGE_PROBE_COUNT = 0.1, 7
 
 
@@ -49,8 +50,9 @@ def get_probe_time(connection: Connection) -> float:
         is_waiting or connection.verification_count or (has_work and not is_responsive(connection))
     ):
         return math.inf
+    count = connection.probe_count
     interval = connection.rtt + max(2 * connection.rtt_deviation, _MIN_PROBE_MARGIN_S)
-    interval *= 1 + connection.probe_count // 4
+    interval *= 1 + count // 4 + 2 * max(count - _BACKOFF_PROBE_COUNT, 0)
     return connection.send_time + min(interval, _MAX_PROBE_INTERVAL_S)
 
 
@@ -120,12 +122,13 @@ def record_probe(core: Core, connection: Connection, now: float) -> int:
         connection.verification_count -= 1
         return 1
     if not connection.probe_count:
-        connection.unanswered_count = int(connection.in_flight_size > 0)
+        connection.unanswered_count, connection.burst_count = int(connection.in_flight_size > 0), 0
         connection.silence_start_time = connection.send_time if connection.in_flight_size else now
     count = connection.probe_count = connection.probe_count + 1
-    copy_count = 1 if count <= UNRESPONSIVE_PROBE_COUNT else 2
-    if UNRESPONSIVE_PROBE_COUNT < count <= _BURST_PROBE_COUNT:
-        copy_count = min(count, core.max_probe_copy_count)
+    copy_count = 1 if count < UNRESPONSIVE_PROBE_COUNT else 2
+    is_silent = copy_count > 1 and now > connection.silence_start_time + _MIN_BURST_SILENCE_S
+    if is_silent and connection.burst_count < _MAX_BURST_COUNT:
+        copy_count, connection.burst_count = core.max_probe_copy_count, connection.burst_count + 1
     is_long = now > connection.silence_start_time + _MIN_OUTAGE_S
     if is_long and count >= _MIN_OUTAGE_PROBE_COUNT and not connection.is_outage_reported:
         connection.is_outage_reported = True

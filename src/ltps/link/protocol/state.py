@@ -252,6 +252,7 @@ class Connection(Record):
     probe_count: int
     """Since the last acknowledgment."""
     unanswered_count: int
+    burst_count: int
     silence_start_time: float
     is_outage_reported: bool
     probe_number: int
