@@ -187,7 +187,8 @@ def test_damaged_and_replayed_datagrams_are_counted_and_change_nothing():
     counters, count = receiver.get_counters(), len(originals)
     # Random bytes have an unknown source, unless they pass for a control datagram.
     assert counters.rejected_datagram_count + counters.unknown_source_count == 4 * count
-    assert 0.95 * count < counters.unknown_source_count <= counters.duplicate_datagram_count == count
+    assert 0.95 * count < counters.unknown_source_count <= count
+    assert counters.duplicate_datagram_count == count
     sender.endpoint.receive_datagrams(originals, receiver.peer.address, network.now, network.now)
     sender.endpoint.deliver_inputs(sender, network.now)  # A reflection.
     assert not sender.deliveries

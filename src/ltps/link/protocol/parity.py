@@ -24,17 +24,16 @@ _RESULT_ROW = ZERO_ROW + 1
 _FIRST_SYMBOL_ROW = _RESULT_ROW + 1
 _ROW_COUNT = _FIRST_SYMBOL_ROW + GROUP_SIZE
 SYMBOL_TABLE_SIZE = _ROW_COUNT * (MAX_CHUNK_SIZE + 64)
-_MAX_FAILURE_PROBABILITY = 0.01
 
 
 @jitable
-def is_group_at_risk(needed_count: int, in_flight_count: int, loss_rate: float) -> bool:
-    """Return whether it is too likely that fewer than `needed_count` of the symbols arrive."""
+def compute_failure_probability(needed_count: int, in_flight_count: int, loss_rate: float) -> float:
+    """Return the probability that fewer than `needed_count` of the symbols arrive."""
     term, success = (1 - loss_rate) ** in_flight_count, 0.0
     for lost_count in range(in_flight_count - needed_count + 1):
         success += term
         term *= (in_flight_count - lost_count) / (lost_count + 1) * loss_rate / (1 - loss_rate)
-    return success < 1 - _MAX_FAILURE_PROBABILITY
+    return 1 - success
 
 
 @array_view

@@ -20,7 +20,7 @@ FILLER_BODY_SIZE = get_body_size(_MTUS[0])
 _FILLER_SIZE_FACTOR = 1.5
 _MAX_FAILURE_COUNT = 12
 _MAX_SUSPECT_LOSS_COUNT = 8
-_MAX_BACKOFF_EXPONENT = 5
+_MAX_BACKOFF_EXPONENT = 4
 _MAX_BACKOFF_COUNT = 16
 """A queue that stays full for longer is not filled by other paths' probes."""
 _MIN_ROUND_S = 0.001
@@ -101,7 +101,8 @@ def get_round_time(connection: Connection) -> float:
 def _record_failure(core: Core, connection: Connection) -> None:
     mtu = connection.mtu
     had_room = 0 < mtu.filler_count <= _FILLER_SIZE_FACTOR * mtu.received_filler_count
-    mtu.backoff_count += mtu.filler_count > 0 and not had_room
+    if mtu.filler_count:
+        mtu.backoff_count = 0 if had_room else mtu.backoff_count + 1
     # Other failures must count too: a probe can fill a short queue that precedes a black hole.
     mtu.failure_count += 1.0 if had_room else 1 / _MAX_FAILURE_COUNT
     if mtu.failure_count >= _MAX_FAILURE_COUNT:
@@ -120,7 +121,8 @@ def start_round(core: Core, connection: Connection, now: float) -> None:
     if mtu.probe_number:
         _record_failure(core, connection)
     filler_count = math.ceil(_FILLER_SIZE_FACTOR * mtu.tested_mtu / _MTUS[0])
-    mtu.filler_count = filler_count if mtu.failure_count else 0
+    is_congested = mtu.backoff_count > 1 and mtu.filler_count > 0  # Fillers add to the congestion.
+    mtu.filler_count = filler_count if mtu.failure_count and not is_congested else 0
     mtu.probe_number, mtu.received_filler_count = connection.sent_number + 1, 0
     exponent = min(mtu.backoff_count, _MAX_BACKOFF_EXPONENT)
     factor = 1 if mtu.backoff_count > _MAX_BACKOFF_COUNT else 1 << exponent

@@ -201,7 +201,12 @@ def handle_ack(
     while address and view_packet(address).number < highest:
         address = view_packet(address).next_packet
     is_symbol = address != 0 and view_packet(address).number == highest
-    send_time = connection.probe_time if highest == connection.probe_number else math.inf
+    index = highest % state.TIMED_PROBE_COUNT
+    send_time = connection.probe_times[index]
+    if connection.probe_numbers[index] > highest:  # So many probes are in flight.
+        connection.rtt = max(connection.rtt, arrival_time - send_time)
+    if connection.probe_numbers[index] != highest:
+        send_time = math.inf
     if is_symbol:
         send_time = view_packet(address).send_time
     if highest > connection.highest_acked and send_time <= arrival_time:

@@ -105,8 +105,9 @@ def _send_control(
 def _send_probes(core: Core, connection: Connection, count: int, size: int, now: float) -> None:
     for _ in range(count):
         _send_control(core, connection, wire.PROBE, 0, 0, size)
-    connection.probe_number = connection.sent_number
-    connection.send_time = connection.probe_time = now
+        index = connection.sent_number % state.TIMED_PROBE_COUNT
+        connection.probe_numbers[index], connection.probe_times[index] = connection.sent_number, now
+    connection.send_time = now
 
 
 @jitable

@@ -12,7 +12,7 @@ from numba import carray, njit, types
 from numba.extending import register_jitable
 
 from ltps.flow.interfaces import PRIORITY_COUNT
-from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Record, Words, jitable
+from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Floats, Record, Words, jitable
 from ltps.link.protocol.erasure_code import Interpolator, SymbolSet
 from ltps.link.protocol.wire import BASE_MTU, MAX_CHUNK_SIZE, SLOT_COUNT
 from ltps.tensors.memory import bind_symbol, get_pointer, libc
@@ -21,6 +21,7 @@ HISTORY_WORD_COUNT = 64
 ACK_REDUNDANCY = 4
 """The number of acknowledgments that report each packet."""
 MIN_QUEUE_SCALE = 0.3
+TIMED_PROBE_COUNT = 64
 BUCKET_COUNT = 256
 MAX_OUTPUT_COUNT = 256
 OUTPUT_BUFFER_SIZE = 3 * 2**16
@@ -255,8 +256,9 @@ class Connection(Record):
     burst_count: int
     silence_start_time: float
     is_outage_reported: bool
-    probe_number: int
-    probe_time: float
+    probe_numbers: Annotated[Words, int, TIMED_PROBE_COUNT]
+    probe_times: Annotated[Floats, float, TIMED_PROBE_COUNT]
+    """Rings, by packet number."""
     rtt: float = 0.01
     rtt_deviation: float
     min_rtt: float = math.inf
