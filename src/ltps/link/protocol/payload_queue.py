@@ -8,7 +8,7 @@ from ltps.link.protocol.state import Connection, Core, Outgoing, view_group, vie
 from ltps.link.protocol.wire import GROUP_SIZE, SLOT_COUNT, divide_up, get_body_size
 
 NOT_QUEUED = NO_SLOT = NO_SYMBOL = -1
-_MAX_PAYLOAD_RISK, _MAX_MESSAGE_RISK = 0.01, 0.002
+_PAYLOAD_RISK, _MESSAGE_RISK = 0.01, 0.002
 """The probability that a group needs another round trip."""
 
 
@@ -212,7 +212,7 @@ def take_redundant_symbol(payload: Outgoing, loss_rate: float) -> int:
         chunk_count = min(GROUP_SIZE, payload.chunk_count - start)
         needed_count = chunk_count - group.acked_count
         risk = compute_failure_probability(needed_count, group.in_flight_count, loss_rate)
-        if needed_count > 0 and risk > (_MAX_MESSAGE_RISK if payload.tag < 0 else _MAX_PAYLOAD_RISK):
+        if needed_count > 0 and risk > (_MESSAGE_RISK if payload.tag < 0 else _PAYLOAD_RISK):
             unacked_mask = ~group.acked_mask & ((2 << chunk_count - 1) - 1)
             if not unacked_mask & unacked_mask - 1:  # A copy of the only chunk is as good.
                 return start + _find_lowest_bit(unacked_mask)
