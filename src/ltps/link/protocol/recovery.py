@@ -127,7 +127,8 @@ def record_probe(core: Core, connection: Connection, now: float) -> int:
     count = connection.probe_count = connection.probe_count + 1
     copy_count = 1 if count < UNRESPONSIVE_PROBE_COUNT else 2
     is_silent = copy_count > 1 and now > connection.silence_start_time + _MIN_BURST_SILENCE_S
-    if is_silent and connection.burst_count < _MAX_BURST_COUNT:
+    has_room = 2 * connection.in_flight_size < connection.receive_budget
+    if is_silent and has_room and connection.burst_count < _MAX_BURST_COUNT:
         copy_count, connection.burst_count = core.max_probe_copy_count, connection.burst_count + 1
     is_long = now > connection.silence_start_time + _MIN_OUTAGE_S
     if is_long and count >= _MIN_OUTAGE_PROBE_COUNT and not connection.is_outage_reported:
