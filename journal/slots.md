@@ -28,9 +28,26 @@ also if homes have unequal shard counts. So the default placement does not depen
 ## Rows that have moved
 
 A direct index over a shard's slots costs 12 bytes per owned row with three homes, also while nothing moves, which triples a table of
-width 1. We kept default rows without an index, and convert a table to the store of dynamic tables when its first row moves.
-At width 64 that costs 7% more memory, and a read takes 50-53 ns per row instead of 28-32. The conversion copies the table, which took 160-830 ms for
-75 MB on a loaded machine, so it belongs in the restore, not in a step.
+width 1. So default rows have no index, and only *movable* tables use the store of dynamic tables: trained ones of width 16 or more, in a job with several homes.
+At width 64 that costs 4-7% more memory, and a read takes 50-53 ns per row instead of 28-32. The first version converted a table when its first row moved.
+That copy took 160-830 ms for 75 MB on a loaded machine, so a state now starts with the keyed store.
+
+A manifest that gave only a part's home slots would make every shard read three parts, since their dense rows might be anywhere in that range.
+It therefore has both ranges and the movable segments, and a slice has a range per segment. An unchanged cluster reads one whole part per shard, and compares its checksum.
+Only tables that were movable keep their homes. Otherwise a checkpoint of one site would put the whole table in that site.
+
+A shard no longer knows how many rows it should restore. Summing all ids' hashes on the coordinator would stall it for a large table.
+Instead each shard reports the count and the hash sum of its rows minus those of its default rows, and the totals must be zero.
+
+Medians of one run each on three cores of a machine with a load of 65, for 12 shards of 77 MB (`python -m benchmarks.checkpoint --row-count 3500000 --shard-count 12
+--table-optimizer rowwise_adagrad`, and with `--site-count 3`):
+
+| ms | One site | Random homes |
+|---|---|---|
+| Optimizer step on 20,000 rows | 3.0 | 7.1 |
+| Write a part; restore it | 175; 189 | 184; 113 |
+| Export 900 MB | 2,283 | 2,091 |
+| Serve `job.initial_checkpoint` | 1,571 | 1,669 |
 
 ## The format
 

@@ -52,7 +52,7 @@ def locate_moved_rows(layout, segment, ids, sites=SITES[:3]):
     if segment in layout.movable_segments:
         saved_homes = (Layout(MODEL, 5, 3).compute_default_homes(segment, ids) + 1 + ids % 2) % 3
         for home, site in enumerate(sites[: layout.home_count]):
-            is_saved = saved_homes == SITES.index(site)
+            is_saved = np.take(SITES, saved_homes) == site
             shards[is_saved] = layout.slot_shards[
                 home, layout.compute_slots(segment, ids[is_saved])
             ]
@@ -106,10 +106,14 @@ def list_contents(states):
     return contents
 
 
-@pytest.fixture
-def moved_states():
+def create_moved_states():
     states = move_all_rows(train_states(create_states(5, MODEL, 3), range(6)))
     return train_moved_states(states, range(6, 12))
+
+
+@pytest.fixture
+def moved_states():
+    return create_moved_states()
 
 
 def test_only_wide_trained_tables_without_limits_are_movable():
