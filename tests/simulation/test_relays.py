@@ -139,9 +139,9 @@ def test_fenced_relay_exits_although_a_restarted_worker_has_finished_without_a_s
     assert result.counts["final_rows"] == 4 * workload.embedding_row_count
 
 
-def test_moved_hop_starts_its_timer_at_its_first_subscription():
+def test_moved_hop_starts_its_timer_at_its_first_version():
     """Its first message can follow a relay's whole timeout, to which it must add none."""
     timer = StepTimer(create_config(), has_moved=True)
-    timer.record_subscription(1.0)
+    timer.record_first_version(1.0)
     timer.record_message(1.0 + timer.timeout_s)
     assert timer.expiry_time == 1.0 + timer.timeout_s

@@ -110,8 +110,10 @@ class PlacementController:
         epoch = previous.epoch + 1
         if reasons:
             indexes = [peer.index for peer in routings[-1].shard_servers]
-            event = PlacementChanged(generation.number, epoch, "; ".join(reasons), indexes)
-            self._cluster.events.emit(event)
+            first_step = routings[-1].first_step if routings[-1].epoch == epoch else None
+            self._cluster.events.emit(
+                PlacementChanged(generation.number, epoch, "; ".join(reasons), indexes, first_step)
+            )
         generation.set_placement(
             msgspec.structs.replace(previous, epoch=epoch, routings=routings, servers=servers)
         )

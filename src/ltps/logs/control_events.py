@@ -170,6 +170,8 @@ class PlacementChanged(Event, tag="placement_changed"):
     epoch: int
     reason: str
     shard_servers: list[int]
+    first_step: int | None = None
+    """From which on the moves apply; None if nothing moves."""
 
 
 class HandoverStarted(Event, tag="handover_started"):
@@ -186,7 +188,7 @@ class HandoverCancelled(Event, tag="handover_cancelled"):
 
 
 class ShardPaused(Event, tag="shard_paused"):
-    """A slow owner stops the shard's steps for a while, to leave its CPU time to the handover."""
+    """Only in the logs of earlier releases, where a slow owner stopped a shard to copy it."""
 
     generation: int
     shard: int
@@ -202,7 +204,7 @@ class ShardFrozen(Event, tag="shard_frozen"):
 
 
 class ShardStaged(Event, tag="shard_staged"):
-    """The target of a handover holds the whole shard, and waits for the next placement."""
+    """The target of a handover holds the whole shard."""
 
     generation: int
     shard: int

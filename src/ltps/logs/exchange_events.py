@@ -302,10 +302,11 @@ class GradientCarried(Event, tag="gradient_carried"):
 
 
 class PlacementAwaited(Event, tag="placement_awaited"):
-    """A process got the placement of `epoch`, for which it had held its peers' messages."""
+    """An owner can close `step` only once the leader has decided and sent a placement change."""
 
     generation: int
-    epoch: int
+    step: int = -1
+    """Absent from the logs of releases in which the event had another meaning."""
 
 
 class ShardCaptured(Event, tag="shard_captured"):

@@ -7,6 +7,7 @@ from ltps.exchange.assignment import Assignment
 from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Message
 from ltps.logs.control_events import ShardActivated, ShardReleased
+from ltps.logs.exchange_events import PlacementAwaited
 from ltps.server.shard_copy import IncomingCopy, OutgoingCopy, ShardHost
 
 
@@ -40,6 +41,7 @@ class HandoverService:
                     self._outgoing[handover] = OutgoingCopy(host, handover)
             case messages.HoldSteps(generation, number):
                 first_step = self._exchange.hold_steps(host.clock.tick_interval_s)
+                host.context.events.emit(PlacementAwaited(generation, first_step - 1))
                 host.send_to_leader(messages.StepsHeld(generation, number, first_step))
             case messages.CancelChange():
                 self._cancel_change()
@@ -61,7 +63,8 @@ class HandoverService:
         """A later leader's first assignment has the change if any server knows it as committed."""
         exchange, current = self._exchange, assignment.routings[0]
         if assignment.routings[-1].number > exchange.assignment.routings[-1].number:
-            self._undecided_term = None
+            self._undecided_term, step = None, assignment.routings[-1].first_step
+            self._host.context.events.emit(PlacementAwaited(assignment.generation, step))
             exchange.incoming_states = {
                 handover.shard: copy.state for handover, copy in self._incoming.items()
             }

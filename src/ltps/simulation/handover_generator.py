@@ -9,11 +9,12 @@ from ltps.simulation.scenario import Fault, FaultKind, Scenario
 HANDOVER_PHASES = (
     "drain_started",
     "handover_started",
+    "placement_awaited",
+    "placement_changed",
     "shard_frozen",
     "shard_staged",
-    "placement_changed",
-    "shard_released",
     "shard_activated",
+    "shard_released",
 )
 _KINDS: list[FaultKind] = [
     "kill",
@@ -38,7 +39,7 @@ def generate_handover_scenario(seed: int, has_relays: bool = False) -> Scenario:
     faults = [Fault("drain", source, delay_s=round(rng.uniform(0, 0.3), 4))]
     phase = rng.choice(HANDOVER_PHASES)
     if phase == "placement_changed":  # Wait for the change that commits the handover.
-        faults.append(Fault("clock_step", source, trigger_event="shard_staged"))
+        faults.append(Fault("clock_step", source, trigger_event="placement_awaited"))
     for index in range(rng.choice([0, 1, 1, 1, 1, 2, 2, 3])):
         kind = rng.choice(_KINDS)
         worker = f"worker:{rng.randrange(cluster.worker_count)}"

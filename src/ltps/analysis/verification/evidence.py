@@ -27,10 +27,7 @@ from ltps.analysis.verification.outages import Outage, OutageEvent, OutageEviden
 from ltps.analysis.verification.path_faults import PathFault, find_excess_loss, find_path_fault
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
-    HandoverCancelled,
-    HandoverStarted,
     PlacementChanged,
-    ShardFrozen,
 )
 from ltps.logs.exchange_events import (
     AccountClosed,
@@ -299,10 +296,7 @@ class EvidenceCollector:
                 evidence.relayed_workers += tuple((log.node, name) for name in event.absent_senders)
             if event.cause == "computing_workers":
                 evidence.computing_nodes = evidence.computing_nodes.union(event.absent_senders)
-        elif isinstance(
-            event,
-            HandoverStarted | HandoverCancelled | PlacementChanged | ShardFrozen | PlacementAwaited,
-        ):
+        elif isinstance(event, PlacementChanged | PlacementAwaited):
             self.generations[event.generation].handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
             self._outages.add_leader_pause(log, event.duration_ms)

@@ -5,63 +5,54 @@ from dataclasses import dataclass
 
 from ltps.analysis.verification.history import ProcessLog
 from ltps.logs.base import Event
-from ltps.logs.control_events import (
-    HandoverCancelled,
-    HandoverStarted,
-    PlacementChanged,
-    ShardFrozen,
-)
+from ltps.logs.control_events import PlacementChanged
 from ltps.logs.exchange_events import PlacementAwaited
 from ltps.logs.link_events import ProcessStalled
 
-PLACEMENT_DELIVERY_S = 1.0
-"""After its decision, the coordinator has to run for this long to repeat lost messages."""
+MESSAGE_DELIVERY_S = 1.0
+"""The coordinator has to run for this long before and after a decision, to repeat lost messages."""
 
 
 @dataclass
-class _Handover:
+class _Decision:
     coordinator: ProcessLog
-    subject: tuple[int, str] | int
-    """A shard and its server, or the epoch of a placement that has to reach every process."""
-    end_time: float = math.inf
+    first_step: int
+    end_time: float
     """On the coordinator's monotonic clock."""
-    paused_ms: float = 0.0
+    paused_ms: float
 
 
 class HandoverEvidence:
-    """The handovers of one generation."""
+    """The placement changes of one generation."""
 
     def __init__(self) -> None:
-        self._handovers: list[_Handover] = []
-        self._waits: list[tuple[int, tuple[int, str] | int]] = []
-        """The steps at which a process waited for a subject."""
+        self._decisions: list[_Decision] = []
+        self._pauses: dict[ProcessLog, tuple[float, float]] = {}
+        """By coordinator: the end and the milliseconds of its latest series of pauses."""
+        self._awaiting_steps: set[int] = set()
 
     def add_event(self, log: ProcessLog, event: Event) -> None:
         now = log.header.monotonic
-        if isinstance(event, HandoverStarted):
-            self._handovers.append(_Handover(log, (event.shard, event.source)))
-        elif isinstance(event, PlacementChanged):
-            self._handovers.append(_Handover(log, event.epoch, now + PLACEMENT_DELIVERY_S))
-        elif isinstance(event, ShardFrozen):
-            self._waits.append((event.step, (event.shard, log.node)))
-        elif isinstance(event, PlacementAwaited) and log.version:
-            self._waits.append((log.version[1], event.epoch))
-        for handover in (item for item in self._handovers if item.coordinator is log):
-            if isinstance(event, ProcessStalled):
-                if now - event.duration_ms / 1000 < handover.end_time:
-                    handover.paused_ms += event.duration_ms
-                    handover.end_time += event.duration_ms / 1000
-            elif isinstance(handover.subject, tuple) and _is_decided(*handover.subject, event):
-                handover.end_time = min(handover.end_time, now + PLACEMENT_DELIVERY_S)
+        end_time, paused_ms = self._pauses.get(log, (-math.inf, 0.0))
+        if isinstance(event, PlacementAwaited):
+            self._awaiting_steps.add(event.step)
+        elif isinstance(event, PlacementChanged) and event.first_step is not None:
+            paused_ms *= now - end_time < MESSAGE_DELIVERY_S
+            self._decisions.append(
+                _Decision(log, event.first_step, now + MESSAGE_DELIVERY_S, paused_ms)
+            )
+        elif isinstance(event, ProcessStalled):
+            start_time = now - event.duration_ms / 1000
+            paused_ms *= start_time - end_time < MESSAGE_DELIVERY_S
+            self._pauses[log] = now, paused_ms + event.duration_ms
+            for decision in self._decisions:
+                if decision.coordinator is log and start_time < decision.end_time:
+                    decision.paused_ms += event.duration_ms
+                    decision.end_time += event.duration_ms / 1000
 
     def find_paused_ms(self, steps: range) -> float | None:
-        """Return the leader's pauses during the waits of `steps`; None if no process waited."""
-        subjects = {subject for step, subject in self._waits if step in steps}
-        times = [item.paused_ms for item in self._handovers if item.subject in subjects]
-        return max(times, default=0.0) if subjects else None
-
-
-def _is_decided(shard: int, source: str, event: Event) -> bool:
-    if isinstance(event, PlacementChanged):
-        return f"server:{event.shard_servers[shard]}" != source
-    return isinstance(event, HandoverCancelled) and event.shard == shard
+        """Return the leader's pauses around the change that `steps` awaited, or else None."""
+        if (step := min(self._awaiting_steps.intersection(steps), default=None)) is None:
+            return None
+        later = [(item.first_step, item.paused_ms) for item in self._decisions]
+        return min((item for item in later if item[0] >= step), default=(step, 0.0))[1]

@@ -30,7 +30,7 @@ class CloseRule:
         self._inbox = inbox
         self._log = log
         self.limit = LossLimit(context, hop, roster, inbox)
-        self.timer = StepTimer(context.config)
+        self.timer = StepTimer(context.config, has_moved=context.routing_number > 0)
         self._private_expiry: tuple[int, float] = -1, math.inf
         """The last step whose critical buckets have closed, and its private bucket's timer."""
         self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
@@ -212,7 +212,8 @@ class CloseRule:
                 list_worker_names(inbox.omitted_workers & mask),
                 max((due_workers & mask).bit_count(), 1),
             )
-            self._budgets[site].record_step(len(names) / due_count, names)
+            if due_workers & mask:
+                self._budgets[site].record_step(len(names) / due_count, names)
             if names := list_worker_names(inbox.quorum_omissions & mask):
                 self._log.record_quorum(inbox.step, site, len(names) / due_count, names)
         self._quorum_times = {}

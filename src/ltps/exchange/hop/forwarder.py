@@ -253,6 +253,7 @@ class Forwarder(Hop):
             if self.upstream.handle_tile(source, tag, header, values):
                 self._publish_tile(header.bucket, self.upstream.tiles[header.bucket].has_whole_part)
             if self.upstream.dense_version > version:
+                self._rule.timer.record_first_version(now)
                 self._begin_version(self.upstream.dense_version)
         else:
             super().handle_payload(source, tag, header, values, payload, counts, now)
@@ -313,7 +314,7 @@ class Forwarder(Hop):
         while gatherings := self._take_changed_gatherings(now):
             for gathering in gatherings:
                 self._advance_gathering(gathering, now)
-        self._log_closed_steps(now, self.upstream.dense_version)
+        self.log_closed_steps(now, self.upstream.dense_version)
         if self._has_state_changed:
             offers = self.roster.offers
             members = self.roster.iterate_members()
@@ -378,7 +379,7 @@ class Forwarder(Hop):
         provenance = Provenance(number, gathering.is_finished, contributors, lost_fraction)
         self.upstream.send_gradient(step, bucket, rows, description, provenance)
 
-    def _log_closed_steps(self, now: float, version: int) -> None:
+    def log_closed_steps(self, now: float, version: int) -> None:
         """The owners have closed the steps below `version`."""
         steps, shard = self._inbox.steps, self._log.shards[0]
         while True:
@@ -404,7 +405,7 @@ class Forwarder(Hop):
     def end_routing(self, now: float) -> None:
         """Call this on an aggregator once the owners have applied all steps of its routing."""
         stop_step = int(self._context.stop_step)
-        self._log_closed_steps(now, stop_step)
+        self.log_closed_steps(now, stop_step)
         self._log.close("shutdown")
         self.upstream.account.close(self._log.shards[0], stop_step, "shutdown")
 

@@ -33,7 +33,7 @@ class StepTimer:
         self._last_interval_s = math.inf
         self._intervals_s: deque[float] = deque(maxlen=WARM_UP_STEP_COUNT)
 
-    def record_subscription(self, now: float) -> None:
+    def record_first_version(self, now: float) -> None:
         """Start a moved hop's timer, since its first message can follow a relay's whole timeout."""
         if self._has_moved and self._close_time is None:
             self.expiry_time = min(self.expiry_time, now + self.timeout_s)

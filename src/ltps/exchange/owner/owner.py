@@ -303,6 +303,8 @@ class Owner(Hop):
             self._has_late_rows = False
             self._remove_settled_steps()
             gatherings = list(current.inbox.gatherings.values())
+        if self.is_started:
+            self._rule.timer.record_first_version(now)
         current.inbox.is_flush |= self._exact_version == self.version + 1
         for gathering in gatherings if gatherings and self._is_step_due() else ():
             if gathering.inbox is current.inbox and not gathering.is_closed:
