@@ -1,7 +1,5 @@
 """The simulator's value oracles and `ltps verify`, on the bucket exchange."""
 
-import dataclasses
-
 import pytest
 
 from ltps.link.transport.faults_file import FaultRule
@@ -10,26 +8,20 @@ from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.workload import WorkloadOptions
 
 
-def run_without_drains(scenario):
-    """Shards do not move in the bucket exchange."""
-    faults = [
-        fault
-        for fault in scenario.faults
-        if fault.kind != "drain" and fault.trigger_event != "server_drained"
-    ]
-    return Simulation(dataclasses.replace(scenario, faults=faults), keeps_records=False).run()
+def run_without_records(scenario):
+    return Simulation(scenario, keeps_records=False).run()
 
 
 @pytest.mark.parametrize("has_relays", [False, True])
 @pytest.mark.parametrize("seed", range(20))
 def test_seed_keeps_the_promises(seed, has_relays):
-    assert not run_without_drains(generate_scenario(seed, has_relays)).violations
+    assert not run_without_records(generate_scenario(seed, has_relays)).violations
 
 
 @pytest.mark.parametrize("has_relays", [False, True])
 @pytest.mark.parametrize("seed", range(8))
 def test_restart_seed_keeps_the_promises(seed, has_relays):
-    assert not run_without_drains(generate_restart_scenario(seed, has_relays)).violations
+    assert not run_without_records(generate_restart_scenario(seed, has_relays)).violations
 
 
 def list_closed_steps(result, hop):

@@ -1,7 +1,6 @@
 """At up to 10% loss, every step must meet its deadline."""
 
 from tests.known_issues.support import mark_known_issue
-from tests.recovery.test_slow_servers import start_simulation, throttle_server
 from tests.support.scripts import write_job
 
 
@@ -38,14 +37,3 @@ def test_job_with_adam_meets_its_deadline_if_one_link_fails_for_a_tenth_of_the_t
     job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
     intervals_ms = [event["interval_ms"] for event in job.read_events("step_closed", hop="shard")]
     assert max(filter(None, intervals_ms)) < settings["sync.step_deadline_ms"]
-
-
-@mark_known_issue("a saturated server pauses its shard to copy it")
-def test_training_continues_while_a_shard_leaves_a_slow_server(monkeypatch):
-    """Simulated, since a real server needs the load of the reference job to be saturated."""
-    simulation = start_simulation(step_count=150)
-    throttle_server(simulation, "server:1")
-    for slot in simulation.cluster.select_slots("server"):  # The copy takes several seconds.
-        monkeypatch.setattr(slot.process, "_draw_task_delay", lambda: 1.0)
-    closed_steps = simulation.run().get_records("step_closed")
-    assert max(record["interval_ms"] or 0 for record in closed_steps) < 1000

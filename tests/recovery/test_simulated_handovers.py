@@ -2,10 +2,11 @@
 
 import pytest
 
-from ltps.exchange.server import ServerExchange
-from ltps.server.handover import IncomingHandover, OutgoingHandover
+from ltps.exchange.owner.owner import Owner
+from ltps.server.shard_copy import IncomingCopy, OutgoingCopy
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
-from ltps.simulation.handover_generator import generate_handover_scenario
+from ltps.simulation.handover_generator import HANDOVER_PHASES, generate_handover_scenario
+from ltps.simulation.home_generator import add_row_moves
 from ltps.simulation.workload import WorkloadOptions
 
 DRAIN = Fault("drain", "server:1", delay_s=0.1)
@@ -14,6 +15,28 @@ DRAIN = Fault("drain", "server:1", delay_s=0.1)
 @pytest.mark.parametrize("seed", range(20))
 def test_generated_scenario_keeps_every_promise(seed):
     assert run_scenario(generate_handover_scenario(seed)).violations == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_rows_move_between_homes_while_a_shard_moves(seed):
+    scenario = add_row_moves(generate_handover_scenario(seed, has_relays=seed % 2 == 1))
+    result = run_scenario(scenario)
+    assert result.violations == []
+    assert result.get_records("shard_activated")
+
+
+@pytest.mark.parametrize("phase", HANDOVER_PHASES[1:])
+def test_lost_leader_costs_no_rollback_in_any_phase(phase):
+    faults = [DRAIN, Fault("kill", "coordinator", 0.3, trigger_event=phase)]
+    result = run_scenario(Scenario(config=create_config({"job.step_count": 120}), faults=faults))
+    assert result.violations == []
+    assert len(result.injected_faults) == 2
+    assert len(result.get_records("generation_started")) == 1
+    last_steps = result.get_records("step_closed", step=119)
+    assert {item["node"] for item in last_steps if item["hop"] != "relay"} == {
+        "server:0",
+        "server:2",
+    }
 
 
 def test_new_leader_rolls_back_if_a_lost_target_may_own_the_shard():
@@ -25,52 +48,67 @@ def test_new_leader_rolls_back_if_a_lost_target_may_own_the_shard():
 
 
 def test_oracle_finds_a_source_that_continues_after_the_freeze(monkeypatch):
-    send_last_round = OutgoingHandover._send_last_round
+    send_last_round = OutgoingCopy.send_last_round
 
-    def send_and_resume(handover, exchange_state):
-        send_last_round(handover, exchange_state)
-        handover.resume_shard()
+    def send_and_continue(copy, history):
+        send_last_round(copy, history)
+        copy._host.exchange._owner.version += 1
 
-    monkeypatch.setattr(OutgoingHandover, "_send_last_round", send_and_resume)
-    pause = Fault("pause", "coordinator", duration_s=0.4, trigger_event="shard_frozen")
-    result = run_scenario(Scenario(faults=[DRAIN, pause]))
+    monkeypatch.setattr(OutgoingCopy, "send_last_round", send_and_continue)
+    result = run_scenario(Scenario(faults=[DRAIN]))
     assert any("shard 1 has version" in text or "two servers" in text for text in result.violations)
 
 
 def test_oracle_finds_a_copy_that_lacks_the_last_changes(monkeypatch):
-    send_last_round = OutgoingHandover._send_last_round
+    send_last_round = OutgoingCopy.send_last_round
 
-    def drop_changes_and_send(handover, exchange_state):
-        handover._changes.take_snapshot()
-        send_last_round(handover, exchange_state)
+    def drop_changes_and_send(copy, history):
+        copy._changes.take_snapshot()
+        send_last_round(copy, history)
 
-    monkeypatch.setattr(OutgoingHandover, "_send_last_round", drop_changes_and_send)
+    monkeypatch.setattr(OutgoingCopy, "send_last_round", drop_changes_and_send)
     result = run_scenario(Scenario(faults=[DRAIN]))
     assert any("a handover changed shard 1" in text for text in result.violations)
 
 
-def test_replay_that_differs_in_one_bit_is_replaced_by_a_larger_copy_of_the_rows(monkeypatch):
-    config = create_config({"job.step_count": 80})
-    scenario = Scenario(
-        config=config,
-        workload=WorkloadOptions(weight_row_count=300, needs_complete_steps=True),
-        faults=[DRAIN],
-    )
-    replayed, replay_updates = run_scenario(scenario), ServerExchange.replay_updates
+@pytest.mark.parametrize("encoding", ["fp32", "compact"])
+@pytest.mark.parametrize("first_step", [29, 30, 31, 32])
+def test_job_ends_near_the_first_step_of_a_change(monkeypatch, first_step, encoding):
+    """With "compact", the old routing publishes the final values as version 31."""
+    monkeypatch.setattr(Owner, "hold_steps", lambda owner, lead_s: first_step)
+    config = create_config({"job.step_count": 30, "transport.encoding": encoding})
+    workload = WorkloadOptions(reads_final_rows=True)
+    result = run_scenario(Scenario(config=config, workload=workload, faults=[DRAIN]))
+    assert result.violations == []
+    assert result.counts["final_rows"]
+    assert result.get_records("placement_changed")[0]["first_step"] == first_step
+    assert bool(result.get_records("shard_activated")) == (first_step <= 30)
 
-    def replay_and_flip_bit(exchange, state, read_bytes):
-        replay_updates(exchange, state, read_bytes)
-        state.slots[0][1].view("int32")[0, 0] ^= 1
 
-    monkeypatch.setattr(ServerExchange, "replay_updates", replay_and_flip_bit)
-    copied = run_scenario(scenario)
-    assert replayed.violations == copied.violations == []
-    assert replayed.get_records("server_drained") and copied.get_records("server_drained")
-    assert replayed.get_records("handover_cancelled") == []
-    (cancelled,) = copied.get_records("handover_cancelled")
-    assert cancelled["reason"] == "server:0 computed other rows from the same gradients"
-    sizes = [item.get_records("shard_frozen")[-1]["delta_bytes"] for item in (replayed, copied)]
-    assert 2 * sizes[0] < sizes[1]
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_worker_that_returns_to_other_servers_knows_its_first_absent_step(monkeypatch, has_relay):
+    """No hop of the new routing has seen the worker's earlier process."""
+    settings = {"cluster.sites": ["a"], "cluster.shard_count": 1, "cluster.server_count": 2}
+    settings |= {"cluster.worker_count": 8, "sync.loss_limit": 0.5, "job.step_count": 150}
+    config = create_config(settings | {"transport.host_relay": has_relay})
+    workload = WorkloadOptions(flush_probability=1)
+    simulation = Simulation(Scenario(config=config, workload=workload))
+    simulation.run_until_version(5)
+    simulation.faults.inject_fault(Fault("kill", "worker:7", 1.5))
+    simulation.scheduler.run_until(lambda: False, 0.2)
+    simulation.faults.inject_fault(Fault("drain", "server:0"))
+    slot = simulation.cluster.select_slots("worker:7")[0]
+
+    def get_exchange():
+        return slot.process and slot.process.is_alive and slot.process.node._data_plane
+
+    assert simulation.scheduler.run_until(lambda: get_exchange() and get_exchange().next_step, 5)
+    exchange, result = get_exchange(), simulation.run()
+    assert result.violations == []
+    assert len(result.get_records("generation_started")) == 1
+    steps = [item["step"] for item in result.get_records("worker_step", node="worker:7")]
+    first_step = result.get_records("shard_activated")[0]["step"]
+    assert exchange.first_absent_step - 1 == max(step for step in steps if step < first_step) >= 4
 
 
 def test_worker_states_move_before_shard_0_freezes(monkeypatch):
@@ -79,17 +117,17 @@ def test_worker_states_move_before_shard_0_freezes(monkeypatch):
     source, target = (
         simulation.cluster.select_slots(name)[0].process.node for name in ("server:0", "server:1")
     )
-    handle_data, rounds = IncomingHandover.handle_data, [[]]
+    handle_data, rounds = IncomingCopy.handle_data, [[]]
 
     def record_states(handover, piece):
         rounds[-1] += piece.worker_states
-        if piece.frozen_state:
+        if piece.final_state:
             rounds.append(source._part_creator.worker_states.list_states())
         elif piece.is_round_end:
             rounds.append([])
         handle_data(handover, piece)
 
-    monkeypatch.setattr(IncomingHandover, "handle_data", record_states)
+    monkeypatch.setattr(IncomingCopy, "handle_data", record_states)
     simulation.faults.inject_fault(Fault("drain", "server:0"))
     assert simulation.scheduler.run_until(lambda: 0 in target.data_plane.states, 5)
     first_round, *later_rounds, expected = rounds
@@ -99,7 +137,7 @@ def test_worker_states_move_before_shard_0_freezes(monkeypatch):
     assert simulation.run().violations == []
 
 
-def test_site_is_in_every_step_although_its_route_changes_twice_in_one():
+def test_site_is_in_every_step_although_its_route_changes_twice():
     settings = {
         "cluster.sites": ["a", "b", "c"],
         "cluster.worker_count": 6,
@@ -125,4 +163,5 @@ def test_site_is_in_every_step_although_its_route_changes_twice_in_one():
     assert result.violations == [] and result.get_records("server_drained")
     closed = [item for item in result.get_records("step_closed") if item["step"] >= first_step]
     assert {item["worker_count"] for item in closed if item["hop"] == "shard"} == {6}
-    assert sum(item["hop"] == "aggregator" and item["step"] == 23 for item in closed) == 6
+    nodes = {item["node"] for item in closed if item["hop"] == "aggregator" and item["step"] == 23}
+    assert nodes == {f"server:{index}" for index in range(6)} - {spare}

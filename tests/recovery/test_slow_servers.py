@@ -61,35 +61,30 @@ def test_lack_of_cpu_time_counts_only_against_faster_servers(names, expected):
 
 
 @pytest.mark.parametrize("victim", [None, "coordinator", "target"])
-def test_saturated_server_pauses_its_shard_during_a_long_copy(monkeypatch, victim):
-    simulation = start_simulation()
+def test_training_continues_during_the_long_copy_of_a_saturated_server(monkeypatch, victim):
+    simulation = start_simulation(step_count=120)
     throttle_server(simulation, "server:1")
 
-    def run_until_event(event: str) -> dict:
-        start = len(simulation.records)
+    def find_handovers() -> list[dict]:
+        return [item for item in simulation.records[-8:] if item["event"] == "handover_started"]
 
-        def find_records() -> list[dict]:
-            return [item for item in simulation.records[start:][-8:] if item["event"] == event]
-
-        assert simulation.scheduler.run_until(find_records, 20)
-        return find_records()[0]
-
-    target = run_until_event("handover_started")["target"]
+    assert simulation.scheduler.run_until(find_handovers, 20)
+    target = find_handovers()[0]["target"]
     with monkeypatch.context() as patch:
         process = simulation.cluster.select_slots(target)[0].process
-        patch.setattr(process, "_draw_task_delay", lambda: 1.0)
-        assert run_until_event("shard_paused")["node"] == "server:1"
-        simulation.scheduler.run_until(lambda: False, 0.8)
-        steps = (
-            source := simulation.cluster.select_slots("server:1")[0].process.node
-        ).data_plane.get_steps()
-        simulation.scheduler.run_until(lambda: False, 0.5)
-        assert source.data_plane.get_steps() == steps
+        patch.setattr(process, "_draw_task_delay", lambda: 2.0)
+        first_step = simulation.highest_version
+        simulation.scheduler.run_until(lambda: False, 1.8)
+    assert simulation.highest_version >= first_step + 4
+    assert not any(item["event"] == "shard_frozen" for item in simulation.records)
     if victim:
         simulation.faults.inject_fault(Fault("kill", target if victim == "target" else victim))
     result = simulation.run()
     assert result.violations == []
     assert len(result.get_records("generation_started")) == 1 + (victim == "target")
+    if not victim:
+        assert result.get_records("shard_released")
+        assert max(item["interval_ms"] or 0 for item in result.get_records("step_closed")) < 1000
 
 
 @pytest.mark.parametrize("direction", ["source", "destination"])
@@ -142,3 +137,30 @@ def test_moderate_load_during_a_checkpoint_moves_nothing(
     for name in SERVERS:
         add_load(simulation, name, fraction if name == "server:1" else 0.42)
     assert_detections(simulation, expected)
+
+
+def test_server_at_half_speed_keeps_its_shard_and_gets_its_slots_back():
+    simulation, speeds = start_simulation(step_count=150), {"server:1": 0.5}
+    plane = simulation.cluster.select_slots("server:1")[0].process.node.data_plane
+
+    def get_share(name: str) -> float:
+        shares = plane.assignment.routings[0].compute_shares("a" if name in SERVERS[:2] else "b")
+        return sum(share for peer, share in shares.items() if peer.name == name)
+
+    def add_work() -> None:
+        """Unlike the coordinator's model, a shard costs as much as half of the slots."""
+        for name in SERVERS:
+            if process := simulation.cluster.select_slots(name)[0].process:
+                process.endpoint.busy_time += 0.004 * (0.5 + get_share(name)) / speeds.get(name, 1)
+        simulation.scheduler.call_later(0.01, add_work)
+
+    add_work()
+    assert simulation.scheduler.run_until(lambda: get_share("server:1") != 0.5, 5)
+    simulation.scheduler.run_until(lambda: False, 4)
+    assert 0.1 < get_share("server:1") < 0.3
+    speeds.clear()
+    assert_detections(simulation, [])
+    assert get_share("server:1") == 0.5
+    changes = [item for item in simulation.records if item["event"] == "placement_changed"]
+    assert "server:1 has 50% of the speed" in changes[0]["reason"]
+    assert len(changes) <= 3

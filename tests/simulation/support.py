@@ -34,7 +34,10 @@ def trigger_step_kill(simulation, is_partial):
 
     def is_due():
         if is_partial:
-            return any(item.get_dense_version(0) > INTERRUPTED_STEP for item in planes)
+            return any(
+                min(item.get_tile_versions(0).values(), default=0) > INTERRUPTED_STEP
+                for item in planes
+            )
         return all(step > INTERRUPTED_STEP for item in planes for step in item.get_steps().values())
 
     assert simulation.scheduler.run_until(is_due, 1)

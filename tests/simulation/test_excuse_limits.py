@@ -67,7 +67,7 @@ def assert_longer_miss_is_unexplained(result, added_ms):
             HANDOVER,
             [
                 Fault("drain", "server:0"),
-                Fault("kill", "coordinator", 1, trigger_event="shard_frozen"),
+                Fault("kill", "coordinator", 1, trigger_event="placement_awaited"),
             ],
             "lost coordinator",
             4000,

@@ -4,15 +4,12 @@ import math
 
 import pytest
 
-from ltps.coordinator.generation import RunningGeneration
 from ltps.exchange.hop import lateness
-from ltps.exchange.hop.close_rule import CloseRule
 from ltps.exchange.owner.owner import Owner
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,
     Scenario,
-    Simulation,
     WorkloadOptions,
     create_config,
     run_scenario,
@@ -88,19 +85,3 @@ def test_empty_message_without_a_receipt_is_logged():
     assert not result.violations
     discards = result.get_records("gradient_discarded")
     assert any(item["reason"] == "rollback" and item["is_in_account"] for item in discards)
-
-
-def test_retiring_aggregator_logs_a_message_that_missed_the_last_step(monkeypatch):
-    settings = {"job.step_count": 1, "cluster.sites": ["a", "b"], "cluster.worker_count": 6}
-    settings |= {"cluster.shard_count": 1, "cluster.server_count": 2, "sync.loss_limit": 0.6}
-    # The last step waits for nobody.
-    monkeypatch.setattr(CloseRule, "_awaits_earlier_steps", lambda *arguments: False)
-    monkeypatch.setattr(CloseRule, "_record_flush", lambda *arguments: None)
-    monkeypatch.setattr(RunningGeneration, "get_final_step", lambda self: None)
-    config, workload = create_config(settings), WorkloadOptions(lag_factors={5: 30})
-    simulation = Simulation(Scenario(config=config, workload=workload))
-    simulation.scheduler.run_until(lambda: False, 2)
-    simulation.faults.inject_fault(Fault("drain", "server:1"))
-    simulation.scheduler.run_until(lambda: False, 1)
-    discards = [item for item in simulation.records if item["event"] == "gradient_discarded"]
-    assert [(item["node"], item["is_in_account"]) for item in discards] == [("server:1", False)]

@@ -133,22 +133,22 @@ def test_delays_of_a_shard_and_of_its_aggregator_on_one_server_are_told_apart():
     assert (verification.violations, verification.gaps) == ([], result.verification.gaps)
 
 
-def test_frozen_shard_waits_for_the_election_after_a_pause_of_the_coordinator():
+def test_held_step_waits_for_the_election_after_a_pause_of_the_coordinator():
     faults = [
         Fault("drain", "server:0"),
-        Fault("pause", "coordinator", 3, trigger_event="shard_frozen"),
+        Fault("pause", "coordinator", 3, trigger_event="placement_awaited"),
     ]
     settings = {"cluster.server_count": 3, "sync.step_deadline_ms": 100}
     assert_cause(run_job(settings, faults), "lost coordinator")
 
 
-def test_frozen_shard_waits_while_it_is_cut_off_from_the_coordinator():
+def test_held_step_waits_while_it_is_cut_off_from_the_coordinator():
     """Site c has the leader, but no worker and no server."""
     settings = {"cluster.sites": ["a", "b", "c"], "cluster.worker_count": 2}
     config = create_config(SETTINGS | settings | {"cluster.server_count": 2, "job.step_count": 24})
     faults = [
         Fault("drain", "server:0", delay_s=0.4),
-        Fault("partition", "site:a", 0.7, trigger_event="shard_frozen", peer="site:c"),
+        Fault("partition", "site:a", 0.7, trigger_event="placement_awaited", peer="site:c"),
     ]
     scenarios = (Scenario(seed, config, faults=faults, coordinator_count=3) for seed in range(30))
     result = next(

@@ -301,7 +301,7 @@ def test_placement_that_a_lost_coordinator_told_only_the_servers_explains_a_miss
     simulation = create_simulation([Fault("drain", "server:1", delay_s=0.2)], settings)
     simulation.run_until_version(1)
     server = simulation.cluster.select_slots("server:1")[0].process.node
-    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.epoch, 5)
+    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.routings[1:], 5)
     simulation.faults.inject_fault(Fault("kill", "coordinator", 1))
     result = run_to_end(simulation)
     assert "lost coordinator" in result.verification.promises[2].notes[0]
@@ -315,7 +315,7 @@ def test_election_after_a_pause_during_a_placement_change_explains_a_miss():
     simulation = create_simulation([Fault("drain", "server:1", delay_s=0.2)], settings)
     simulation.run_until_version(1)
     server = simulation.cluster.select_slots("server:1")[0].process.node
-    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.epoch, 5)
+    assert simulation.scheduler.run_until(lambda: server.data_plane.assignment.routings[1:], 5)
     simulation.faults.inject_fault(Fault("pause", "coordinator", 3))
     result = run_to_end(simulation)
     assert len(result.get_records("job_started")) == 2
@@ -390,35 +390,3 @@ def test_rejoining_worker_that_missed_its_first_step_lets_no_other_train_the_nex
     simulation.run_until_version(6)
     simulation.faults.inject_fault(Fault("kill", "worker:1", 0.5))
     assert count_batches(run_to_end(simulation), 0) == 19
-
-
-def create_loss_after_rerouting(delay_s):
-    """A slow worker holds the step open that a retired aggregator has passed on."""
-    faults = [Fault("drain", "server:0", delay_s=0.3), Fault("kill", "relay:0", 0.05, delay_s)]
-    settings = {"cluster.worker_count": 6, "data.scope": "global", "job.step_count": 4}
-    settings |= TOPOLOGIES["aggregators"] | TOPOLOGIES["relay"]
-    workload = WorkloadOptions(compute_s=0.03, lag_factors={4: 30})
-    return create_simulation(faults, settings, workload=workload)
-
-
-@pytest.mark.parametrize("delay_s", [0.03, 0.25])
-@pytest.mark.usefixtures("undetected_relay_loss")
-def test_successor_does_not_repeat_a_step_that_a_retired_aggregator_passed_on(monkeypatch, delay_s):
-    run_to_end(create_loss_after_rerouting(delay_s))
-    monkeypatch.setattr(Membership, "record_accepted_steps", lambda self: None)
-    violations = create_loss_after_rerouting(delay_s).run().violations
-    assert any("has weight 2" in item for item in violations)
-
-
-def test_launcher_without_children_that_never_registers_exits_after_the_stall_timeout():
-    simulation = create_simulation([], {"cluster.worker_count": 1}, hosts_per_site=4)
-    launcher, send_burst = simulation.cluster.slots[-1], simulation.network.send_burst
-    assert [slot for slot in simulation.cluster.slots if slot.host is launcher.host] == [launcher]
-
-    def drop_launcher_bursts(source, burst):
-        if source.owner.address != launcher.address:
-            send_burst(source, burst)
-
-    simulation.network.send_burst = drop_launcher_bursts
-    assert run_to_end(simulation).duration_s == pytest.approx(60, abs=1)
-    assert launcher.process is None

@@ -1,4 +1,4 @@
-"""A handover's target replays some steps, and gets others as changed rows."""
+"""A state that has applied steps itself, and then loads a patch of changed rows."""
 
 import numpy as np
 

@@ -58,8 +58,7 @@ class PlacementController:
         self._balanced_inputs: object = None
         """Those for which the current routing needs no change."""
         self._layout: Layout | None = None
-        self.speeds: dict[Peer, float] = {}
-        """Set by the caller: relative to the other servers of a site; 1 if absent."""
+        self._speeds: dict[Peer, float] = {}
 
     def handle_report(
         self, member: Member, report: messages.HandoverReport | messages.StepsHeld
@@ -105,6 +104,11 @@ class PlacementController:
                 f"shard {item.shard} moved from {item.source.name} to {item.target.name}"
                 for item in change.handovers
             ] or ["aggregators moved"]
+            reasons += [
+                f"{peer.name} has {speed:.0%} of the speed of its site's other servers"
+                for peer, speed in self._speeds.items()
+                if peer in routing.servers
+            ]
         if servers is previous.servers and routings is previous.routings:
             return
         epoch = previous.epoch + 1
@@ -154,10 +158,11 @@ class PlacementController:
             )
         return None
 
-    def start_change(self) -> None:
-        """Start the next batch of the planned moves, with at most one for each server."""
+    def start_change(self, speeds: dict[Peer, float]) -> None:
+        """Start the next batch of moves, at most one per server. See `SpeedEstimator.speeds`."""
+        self._speeds = speeds
         generation, config, model = self._generation, self._cluster.config, self._cluster.model
-        current, inputs = generation.placement.routings[0], (self._eligible, self.speeds)
+        current, inputs = generation.placement.routings[0], (self._eligible, self._speeds)
         is_busy = self._change or len(generation.placement.routings) > 1
         if is_busy or model is None or (current, inputs) == self._balanced_inputs:
             return
@@ -197,7 +202,7 @@ class PlacementController:
     def _plan_aggregators(self, owners: list[Peer]) -> dict[str, list[SlotRange]]:
         if self._layout is None:
             raise RuntimeError("aggregators were planned before the model was declared")
-        return plan_aggregators(self._layout, owners, self._eligible[1], self.speeds)
+        return plan_aggregators(self._layout, owners, self._eligible[1], self._speeds)
 
     def _select_eligible(self, servers: list[Peer]) -> tuple[list[Peer], list[Peer]]:
         """Return the `servers` that may own shards, and those that may host aggregators."""

@@ -12,8 +12,8 @@ from collections import Counter, defaultdict, deque
 from ltps.control.messages import LoadReport, Placement, Slot, SlowCause
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
+from ltps.coordinator.server_speeds import SpeedEstimator
 from ltps.logs.control_events import SlowServerDetected
-from ltps.tensors.slots import SLOT_COUNT
 
 _WINDOW_TIMEOUT_COUNT = 1 / 3
 """A window also lasts for at least one step."""
@@ -44,6 +44,8 @@ class SlowServerDetector:
         self._history: dict[tuple[Member, SlowCause], deque[tuple[float, float]]] = {}
         """By window: the server's fraction, and that of comparable servers."""
         self._detections: dict[Slot, list[SlowCause]] = defaultdict(list)
+        self.estimator = SpeedEstimator()
+        """A server that is less slow than an excluded one only gets fewer slots."""
 
     def exclude_slow_servers(self, placement: Placement, step: int, is_copying: bool) -> None:
         start_time, start_step = self._window_start
@@ -69,6 +71,13 @@ class SlowServerDetector:
         ]
         previous, self._history = self._history, {}
         fractions = self._compute_fractions(servers)
+        if len(placement.routings) == 1 and not is_copying:
+            cluster = self._cluster.config.cluster
+            self.estimator.add_window(
+                placement.routings[0],
+                min(len(cluster.sites), cluster.shard_count),
+                {member.peer: fraction for member, fraction in fractions["cpu"].items()},
+            )
         for member in servers:
             for cause, values in fractions.items():
                 reference = math.inf
@@ -145,14 +154,11 @@ def _count_senders(placement: Placement) -> dict[int, float]:
     routing, counts = placement.routings[0], defaultdict[int, float](float)
     shard_count = len(routing.shard_servers)
     for site, worker_count in Counter(placement.partition_sites).items():
-        start, ranges = 0, routing.aggregators.get(site, ())
-        for item in ranges:
-            counts[item.server.index] += (
-                worker_count * shard_count * (item.stop - start) / SLOT_COUNT
-            )
-            start = item.stop
+        shares = routing.compute_shares(site)
+        for server, share in shares.items():
+            counts[server.index] += worker_count * shard_count * share
         for owner in routing.shard_servers:
-            counts[owner.index] += 1 if ranges else worker_count
+            counts[owner.index] += 1 if shares else worker_count
     return counts
 
 

@@ -8,6 +8,7 @@ can push a step to the wrong servers, however late it learns of the change.
 import msgspec
 
 from ltps.link.interfaces import Peer
+from ltps.tensors.slots import SLOT_COUNT
 
 
 class SlotRange(msgspec.Struct, frozen=True, array_like=True):
@@ -32,6 +33,14 @@ class Routing(msgspec.Struct, frozen=True):
         """Those with work. The ones with shards come first, by their lowest shard."""
         aggregators = (item.server for ranges in self.aggregators.values() for item in ranges)
         return list(dict.fromkeys([*self.shard_servers, *aggregators]))
+
+    def compute_shares(self, site: str) -> dict[Peer, float]:
+        """Return the fraction of the slots that each server aggregates for `site`."""
+        shares, start = dict[Peer, float](), 0
+        for item in self.aggregators.get(site, ()):
+            shares[item.server] = shares.get(item.server, 0) + (item.stop - start) / SLOT_COUNT
+            start = item.stop
+        return shares
 
     def list_shards(self, server: Peer) -> list[int]:
         return [shard for shard, owner in enumerate(self.shard_servers) if owner == server]

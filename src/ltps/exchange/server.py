@@ -292,10 +292,10 @@ class ServerExchange:
         try:
             self._deliver_local_items(now)
             if len(aggregators := self._list_aggregators()) > 1:  # Keeps the log in order.
-                version = min(
+                closed_version = min(
                     aggregators[1].upstream.dense_version, self._hops[1].context.first_step
                 )
-                aggregators[0].log_closed_steps(now, version)
+                aggregators[0].log_closed_steps(now, closed_version)
             for hops in self._hops:
                 if hops.aggregator:
                     timer = min(timer, hops.aggregator.poll(now))
