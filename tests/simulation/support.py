@@ -34,10 +34,8 @@ def trigger_step_kill(simulation, is_partial):
 
     def is_due():
         if is_partial:
-            return any(
-                min(item.get_tile_versions(0).values(), default=0) > INTERRUPTED_STEP
-                for item in planes
-            )
+            versions = (item.get_tile_versions(shard) for item in planes for shard in item.states)
+            return any(min(item.values()) > INTERRUPTED_STEP for item in versions)
         return all(step > INTERRUPTED_STEP for item in planes for step in item.get_steps().values())
 
     assert simulation.scheduler.run_until(is_due, 1)
