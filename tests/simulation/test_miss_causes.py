@@ -10,7 +10,6 @@ from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
 from ltps.logs.exchange_events import MessageGroup
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
-from ltps.simulation.generator import generate_scenario
 from ltps.simulation.training_script import TrainingScript
 from tests.simulation.support import replace_first_steps
 
@@ -183,10 +182,10 @@ def test_shard_that_claims_to_have_had_no_worker_explains_nothing():
     assert_unexplained_miss(9, result.records)
 
 
-def test_late_private_message_that_two_receivers_accepted_is_a_violation():
-    result = run_job({"cluster.sites": ["a", "b"], "cluster.shard_count": 2})
-    for record in result.get_records("step_closed", hop="aggregator", step=6):
-        group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1, is_private=True)
+def test_late_message_that_two_receivers_accepted_is_a_violation():
+    result = run_job({"cluster.sites": ["a", "b"], "cluster.server_count": 2})
+    for record in result.get_records("step_closed", node="server:1", step=6):
+        group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1)
         record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
         record["summed_chunk_count"] += 1
     assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]
@@ -242,9 +241,10 @@ def test_consecutive_waits_for_readers_under_lost_leaders_add_up():
     assert not verify_records(records).violations
 
 
-def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay():
-    result = run_scenario(generate_scenario(1303646, has_relays=True))
-    assert not result.violations
+def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay(monkeypatch):
+    delay_pushes(monkeypatch, [(2, 7)], 0.8)
+    settings = {"transport.host_relay": True, "sync.staleness_bound": 1}
+    result = run_job(settings, lag_factors={2: 1.1})
     assert_cause(result, "step 8 took")
     assert_cause(result, "worker:2")
     for record in result.get_records("worker_step"):

@@ -1,6 +1,5 @@
 """Promise 7 under failures that overlap, and the checkers' view of the same runs."""
 
-import dataclasses
 import functools
 import math
 
@@ -14,8 +13,7 @@ from ltps.control.reader_messages import PartitionsAssigned
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Fault, Simulation, WorkloadOptions
-from ltps.simulation.restart_generator import generate_restart_scenario
+from ltps.simulation import Fault, WorkloadOptions
 from ltps.worker.control import WorkerControl
 from tests.simulation.support import create_step_kill, replace_first_steps, trigger_step_kill
 from tests.simulation.test_reader_waits import count_batches, create_simulation, run_to_end
@@ -206,7 +204,8 @@ def test_workers_that_return_one_after_another_leave_no_partition_unread(scope):
 @pytest.mark.usefixtures("undetected_relay_loss")
 def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     settings = {"transport.host_relay": True, "job.step_count": 12}
-    simulation = create_simulation([], settings)
+    workload = WorkloadOptions(compute_s=0.03, flush_probability=1)  # No bucket is held back.
+    simulation = create_simulation([], settings, workload=workload)
     simulation.run_until_version(5)
     simulation.scheduler.run_until(lambda: False, 0.01)
     simulation.network.faults.set_rules([FaultRule(source="relay", drop=1)])
@@ -215,36 +214,19 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
     simulation.network.faults.set_rules([])
     result = run_to_end(simulation)
     closed = [item for item in result.get_records("step_closed") if item["step"] == 5]
-    [lost, _] = [item for item in closed if item["hop"] == "relay" and item["messages"]]
-    # It is a violation once the shard accepts the step from both relays.
+    lost, successor = [item for item in closed if item["hop"] == "relay" and item["messages"]]
+    assert lost["node"] == successor["node"]
+    [applied] = [item for item in closed if item["hop"] == "aggregator"]
+    # It is a violation if the aggregator also accepts a message that the successor has forwarded.
+    applied["messages"].append(successor["messages"][0])
+    assert any("both accepted" in item for item in verify_records(result.records).violations)
+    applied["messages"].pop()
+    # So it is once the aggregator accepts the step from both relays.
     for record in result.records:
         if record["incarnation"] == lost["incarnation"]:
             record["node"] = "relay:7"
     assert not verify_records(result.records).violations
-    [applied] = [item for item in closed if item["hop"] == "shard"]
     applied["messages"][0]["senders"].append([7, 7])
-    assert any("both accepted" in item for item in verify_records(result.records).violations)
-
-
-@pytest.mark.parametrize(
-    ("scenario", "hop", "step"),
-    [
-        (dataclasses.replace(generate_restart_scenario(1017156, True), seed=3), "aggregator", 5),
-        (generate_restart_scenario(1600837, True), "relay", 8),
-    ],
-)
-@pytest.mark.usefixtures("undetected_relay_loss")
-def test_only_the_successor_of_a_lost_hop_has_forwarded_the_step_that_both_closed(
-    scenario, hop, step
-):
-    result = Simulation(scenario).run()
-    assert not result.violations
-    closed = [item for item in result.get_records("step_closed") if item["step"] == step]
-    *others, successor = [item for item in closed if item["hop"] == hop and item["messages"]]
-    assert successor["node"] in [item["node"] for item in others]
-    # It is a violation if the shard also accepts a message that the successor has forwarded.
-    applied = next(item for item in closed if item["hop"] == "shard")
-    applied["messages"].append(successor["messages"][0])
     assert any("both accepted" in item for item in verify_records(result.records).violations)
 
 

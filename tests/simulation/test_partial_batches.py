@@ -3,6 +3,8 @@
 import pytest
 
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON, PartialBatchDetector
+from ltps.exchange.hop.forwarder import Forwarder
+from ltps.exchange.hop.inbox import Inflow
 from ltps.simulation import Fault, WorkloadOptions
 from tests.simulation.support import create_step_kill, trigger_step_kill
 from tests.simulation.test_reader_waits import create_simulation, run_to_end
@@ -25,6 +27,16 @@ def test_partial_batch_is_rolled_back_also_by_a_new_leader(leader_delay_s):
 
 
 def test_oracle_finds_a_partial_batch(monkeypatch):
+    """Without a rollback, hops would wait for the rest of the batch forever."""
+    remove_client = Forwarder._remove_client
+
+    def end_messages(self, client, *arguments):
+        remove_client(self, client, *arguments)
+        for gathering in self._inbox.iterate_gatherings():
+            if client in gathering.inbox.summed_clients:
+                gathering.inflows.setdefault(client, Inflow(chunk_count=1)).is_settled = True
+
+    monkeypatch.setattr(Forwarder, "_remove_client", end_messages)
     monkeypatch.setattr(PartialBatchDetector, "handle_report", lambda *arguments: None)
     simulation = trigger_step_kill(create_simulation([KILL], SETTINGS), is_partial=True)
     violations = simulation.run().violations

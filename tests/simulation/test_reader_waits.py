@@ -258,6 +258,6 @@ def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
 
 
 def test_wait_counts_until_a_new_leader_decides_on_it():
-    result = Simulation(generate_restart_scenario(1209510)).run()
-    assert not result.violations
+    faults = [Fault("kill", "worker:0", 3, 0.2), Fault("kill", "coordinator", 2.1, 0.1)]
+    result = run_to_end(create_simulation(faults))
     assert max(item["inherited_ms"] for item in result.get_records("readers_awaited")) > 2000
