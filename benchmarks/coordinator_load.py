@@ -66,6 +66,7 @@ class Testbed:
             site,
             host_id,
             0,
+            flows=loop.network if role == "server" else None,
         )
         threading.Thread(
             target=loop.run, args=[self._create_node(role, context)], daemon=True
