@@ -93,7 +93,7 @@ def test_relay_and_aggregator_that_were_lost_together_have_applied_nothing():
     records = [*result.records, relay, aggregator]
     assert not verify_records(records).promises[0].violations
     [applied] = [item for item in closed if item["hop"] == "shard"]
-    [group] = [item for item in applied["messages"] if item["sender_role"] == "server"]
+    [group] = [item for item in applied["messages"] if item["site"] == "b"]
     group["senders"].append([2, 2])
     assert "both accepted" in verify_records(records).promises[0].violations[0]
 

@@ -4,24 +4,22 @@ import dataclasses
 from collections.abc import Callable
 from typing import NamedTuple
 
-import msgspec
-import numpy as np
 import pytest
-from ltps.exchange.push import close_rule, inbox
-from ltps.exchange.push import gradient_receiver as receiver
-from ltps.exchange.push import gradient_sender as sender
-from ltps.exchange.wire.chunk_collector import ChunkCollector
-from ltps.exchange.wire.chunks import ORIGIN_STEP
 
 from ltps.coordinator import replicas
 from ltps.coordinator.catalog import Catalog
 from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.exchange.client.account import Account
+from ltps.exchange.hop.close_rule import CloseRule
+from ltps.exchange.hop.inbox import Gathering, Inbox
+from ltps.exchange.hop.loss_limit import LossLimit
+from ltps.exchange.worker.reads import DenseReads
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.link.transport.faults_file import FaultRule
 from ltps.server import restore
 from ltps.simulation import Fault, Scenario, create_config, run_scenario
 from ltps.simulation.workload import WorkloadOptions
-from ltps.tensors.shard_state import ShardState
+from ltps.tensors.layout import DENSE_SEGMENT
 
 LOSSY = Scenario(
     seed=1,
@@ -32,7 +30,14 @@ LOSSY = Scenario(
 BAD_LINK = Scenario(
     seed=1,
     config=LOSSY.config,
-    rules=[FaultRule(source="site:c", destination="server:0", drop=0.3)],
+    workload=LOSSY.workload,
+    rules=[FaultRule(source="site:c", destination="server:0", drop=0.8, start_s=0.3, duration_s=2)],
+)
+LOSSY_WORKER = Scenario(
+    seed=1,
+    config=create_config({"cluster.sites": ["a"], "sync.loss_limit": 0.5}),
+    workload=LOSSY.workload,
+    rules=[FaultRule(source="worker:1", drop=0.8, start_s=0.3, duration_s=2)],
 )
 KILLED_SERVER = Scenario(seed=1, faults=[Fault("kill", "server:1", delay_s=1.6)])
 DELAYED_WORKER = Scenario(
@@ -61,37 +66,28 @@ SLOW_REPLICATION = Scenario(
 
 
 def accept_duplicate_chunks(monkeypatch):
-    class DuplicatingCollector(ChunkCollector):
-        def add_chunks(self, chunks):
-            batch_count = len(self.batches)
-            super().add_chunks(chunks)
-            self.batches[batch_count:] = [chunks[np.arange(len(chunks))]]
-            return self.batches[-1]
+    accept_part = Inbox._accept_part
 
-    message_type = inbox.IncomingMessage
-    monkeypatch.setattr(
-        inbox, "IncomingMessage", lambda *args: message_type(*args, DuplicatingCollector())
-    )
+    def accept_twice(self, gathering, inflow, part):
+        for _ in range(1 + (gathering.step == 5)):
+            accept_part(self, gathering, inflow, part)
+
+    monkeypatch.setattr(Inbox, "_accept_part", accept_twice)
 
 
 def accept_stale_chunks(monkeypatch):
-    monkeypatch.setattr(close_rule.CloseRule, "_awaits_expiring_gradients", lambda *_: False)
-    read_field = inbox.read_field
-    monkeypatch.setattr(
-        inbox, "read_field", lambda batch, key: read_field(batch, key) + 999 * (key == ORIGIN_STEP)
-    )
+    monkeypatch.setattr(CloseRule, "_awaits_earlier_steps", lambda *_: False)
 
 
 def carry_accepted_chunks_forward(monkeypatch):
-    handle_receipt = sender.GradientSender.handle_receipt
+    """The rest of a partly summed message includes the rows that were summed."""
+    accept_partial_message = Inbox.accept_partial_message
 
-    def misread_receipt(self, receipt):
-        if receipt.step == 5:
-            indices = list(range(receipt.chunk_count))
-            receipt = msgspec.structs.replace(receipt, missing_indices=indices)
-        handle_receipt(self, receipt)
+    def forget_partial_message(self, gathering, part):
+        accept_partial_message(self, gathering, part)
+        gathering.inflows[part.client].partial = None
 
-    monkeypatch.setattr(sender.GradientSender, "handle_receipt", misread_receipt)
+    monkeypatch.setattr(Inbox, "accept_partial_message", forget_partial_message)
 
 
 def compute_without_waiting_for_parameters(monkeypatch):
@@ -99,30 +95,42 @@ def compute_without_waiting_for_parameters(monkeypatch):
     monkeypatch.setattr(
         WorkerExchange, "can_start_step", lambda self, _: self.step or can_start_step(self)
     )
+    begin_read = DenseReads.begin_read
+    monkeypatch.setattr(DenseReads, "begin_read", lambda self, dense, _: begin_read(self, dense, 0))
 
 
 def close_a_step_late(monkeypatch):
-    """Each receiver does nothing for 400 ms when step 20 opens."""
-    poll, get_timer = receiver.GradientReceiver.poll, receiver.GradientReceiver.get_timer
-    resume_times = {}
+    """Each receiver closes nothing for 400 ms in step 20."""
+    try_close, resume_times = CloseRule.try_close, {}
 
-    def poll_late(self, now):
-        if self.open_step == 20 and now < resume_times.setdefault(self, now + 0.4):
-            return None
-        return poll(self, now)
+    def close_late(self, gathering, now):
+        if gathering.step == 20 and now < resume_times.setdefault(self, now + 0.4):
+            return resume_times[self]
+        return try_close(self, gathering, now)
 
-    monkeypatch.setattr(receiver.GradientReceiver, "poll", poll_late)
-    monkeypatch.setattr(
-        receiver.GradientReceiver,
-        "get_timer",
-        lambda self: max(get_timer(self), resume_times.get(self, 0)),
-    )
+    monkeypatch.setattr(CloseRule, "try_close", close_late)
 
 
-def drop_the_residual(monkeypatch):
-    monkeypatch.setattr(
-        sender.GradientSender, "_take_residual", lambda self, step: self._residual.clear() or []
-    )
+def drop_late_messages(monkeypatch):
+    take_parts = Gathering.take_parts
+
+    def take_first_parts(self):
+        parts, is_late = take_parts(self), hasattr(self, "is_summed")
+        self.is_summed = True
+        return [] if is_late else parts
+
+    monkeypatch.setattr(Gathering, "take_parts", take_first_parts)
+
+
+def drop_pending_rows(monkeypatch):
+    """A rollback ends an account without a word on its pending steps."""
+    close = Account.close
+
+    def close_without_discards(self, *arguments):
+        self._pending.clear()
+        close(self, *arguments)
+
+    monkeypatch.setattr(Account, "close", close_without_discards)
 
 
 def acknowledge_one_replica(monkeypatch):
@@ -163,14 +171,17 @@ def restore_the_previous_checkpoint(monkeypatch):
 def restore_without_loading(monkeypatch):
     load_shard_part = restore.load_shard_part
 
-    def load_into_other_states(states, *arguments):
-        return load_shard_part([ShardState(item.layout, item.shard) for item in states], *arguments)
+    def load_all_but_dense_rows(states, *arguments):
+        row_count = load_shard_part(states, *arguments)
+        for state in states:
+            state.parameters[DENSE_SEGMENT][:] = 0
+        return row_count
 
-    monkeypatch.setattr(restore, "load_shard_part", load_into_other_states)
+    monkeypatch.setattr(restore, "load_shard_part", load_all_but_dense_rows)
 
 
 def ignore_the_loss_limit(monkeypatch):
-    monkeypatch.setattr(close_rule, "enforce_loss_limit", lambda *arguments: None)
+    monkeypatch.setattr(LossLimit, "is_exceeded", lambda *_: False)
 
 
 class PlantedBug(NamedTuple):
@@ -183,10 +194,11 @@ class PlantedBug(NamedTuple):
 BUGS = [
     PlantedBug(accept_duplicate_chunks, LOSSY, 1, "distinct chunks"),
     PlantedBug(accept_stale_chunks, DELAYED_WORKER, 1, "older than staleness_bound"),
-    PlantedBug(carry_accepted_chunks_forward, LOSSY, 1, "receivers accepted"),
+    PlantedBug(carry_accepted_chunks_forward, LOSSY_WORKER, 1, "receivers accepted"),
+    PlantedBug(drop_late_messages, DELAYED_WORKER, 1, "receivers accepted"),
     PlantedBug(compute_without_waiting_for_parameters, SLOW_PULL, 2, "used a dense chunk"),
     PlantedBug(close_a_step_late, LOSSY, 3, "step 20 took"),
-    PlantedBug(drop_the_residual, LOSSY, 3, "neither applied nor logged"),
+    PlantedBug(drop_pending_rows, KILLED_SERVER, 3, "neither applied nor logged"),
     PlantedBug(acknowledge_one_replica, LOSSY, 4, "with 1 replicas"),
     PlantedBug(acknowledge_requested_copies, SLOW_REPLICATION, 4, "acknowledged before store"),
     PlantedBug(restore_the_previous_checkpoint, KILLED_SERVER, 4, "resumed from step"),
@@ -202,7 +214,9 @@ def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
     sync = config.sync.model_copy(update={"aggregation": aggregation})
     scenario = dataclasses.replace(bug.scenario, config=config.model_copy(update={"sync": sync}))
     result = run_scenario(scenario)
-    has_slow_path = any(rule.delay_ms or rule.rate_mbit for rule in scenario.rules)
+    has_slow_path = any(
+        rule.delay_ms or rule.rate_mbit or rule.drop > 0.5 for rule in scenario.rules
+    )
     assert result.verification.exit_code in ((0, 3) if has_slow_path else (0,)), result.violations
 
     bug.plant(monkeypatch)
@@ -210,29 +224,3 @@ def test_checker_fails_only_with_the_bug(monkeypatch, bug, aggregation):
     assert result.verification.exit_code == 1
     violations = result.verification.promises[bug.promise_number - 1].violations
     assert any(bug.expected_text in violation for violation in violations), result.violations
-
-
-def test_checker_fails_if_shards_ignore_what_aggregators_discard(monkeypatch):
-    queue_message = sender.GradientSender.queue_message
-
-    def discard_sums(self, marker, batches):
-        if marker.step % 2 and self._context.identity.role == "server":
-            self._discard_chunks(self._add_to_account(batches), "expired")
-            batches = []
-        queue_message(self, marker, batches)
-
-    monkeypatch.setattr(sender.GradientSender, "queue_message", discard_sums)
-    config = create_config({"job.step_count": 70, "transport.error_correction": False})
-    scenario = Scenario(seed=1, config=config, workload=LOSSY.workload, rules=[FaultRule(drop=0.1)])
-    promise = run_scenario(scenario).verification.promises[4]
-    assert promise.status == "passed", promise.violations
-
-    add_marker = inbox.Inbox.add_marker
-
-    def add_marker_without_discards(self, source, marker, *arguments):
-        add_marker(
-            self, source, msgspec.structs.replace(marker, discarded_fraction=0.0), *arguments
-        )
-
-    monkeypatch.setattr(inbox.Inbox, "add_marker", add_marker_without_discards)
-    assert "no delay was logged" in run_scenario(scenario).verification.promises[4].violations[0]

@@ -1,20 +1,17 @@
 """The gradient that a restore or a killed process loses is logged, reported and verified."""
 
 import msgspec
-import numpy as np
 import pytest
 
 from ltps.analysis import verdict
 from ltps.analysis.degraded_links import DegradedLink
 from ltps.analysis.report import build_report
 from ltps.analysis.summary import JobSummary
-from ltps.coordinator.checkpoints import CheckpointScheduler
-from ltps.exchange.worker.gradient import Gradient
+from ltps.analysis.verification import verify_records
+from ltps.exchange.owner.owner import Owner
 from ltps.link.transport.faults_file import FaultRule
+from ltps.logs.exchange_events import GradientCarried
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
-from ltps.simulation.checkpoint_oracle import CheckpointOracle
-from ltps.simulation.counter_oracle import CounterOracle
-from ltps.simulation.workload import CELL_REUSE_PERIOD, ROW_COUNTERS, CountingWorkload
 from ltps.worker.control import WorkerControl
 from tests.analysis.synthetic_job import summarize_records
 
@@ -29,16 +26,15 @@ def run_job(settings, faults, **workload_options):
     return result
 
 
-@pytest.fixture
-def unflushed_checkpoints(monkeypatch):
-    monkeypatch.setattr(WorkerControl, "is_flushed", lambda *_: False)
-
-
-@pytest.fixture
-def incomplete_checkpoints(monkeypatch, unflushed_checkpoints):
-    """As releases up to 0.3 saved them."""
-    monkeypatch.setattr(CheckpointScheduler, "_handle_incomplete_part", lambda *_: None)
-    monkeypatch.setattr(CheckpointOracle, "check_closed_step", lambda *_: None)
+def add_carried_gradients(records) -> list[dict]:
+    """As releases up to 0.3 logged them: a checkpoint at step N lacks N and 2 N blocks."""
+    additions = []
+    for saved in (record for record in records if record["event"] == "checkpoint_saved"):
+        for factor, node in enumerate(("worker:0", "server:0"), 1):
+            event = GradientCarried(saved["generation"], saved["step"], factor * saved["step"])
+            header = {"node": node, "incarnation": f"earlier {len(additions)}", "sequence": 0}
+            additions.append(saved | msgspec.to_builtins(event) | header)
+    return records + additions
 
 
 def test_restore_discards_nothing():
@@ -47,54 +43,41 @@ def test_restore_discards_nothing():
     assert "restore" not in summarize_records(result.records).count_discarded_blocks()
 
 
-def test_checkpoint_with_a_residual_is_not_saved(unflushed_checkpoints):
-    result = run_job({"checkpoint.interval_s": 1}, [], weight_row_count=600)
-    carried_steps = {record["step"] for record in result.get_records("gradient_carried")}
-    saved_steps = {record["step"] for record in result.get_records("checkpoint_saved")}
-    assert carried_steps and carried_steps.isdisjoint(saved_steps)
+def test_checkpoint_that_lacks_a_late_gradient_is_not_saved(monkeypatch):
+    request_snapshot = Owner.request_snapshot
 
+    def request_without_flush(self, *arguments):
+        request_snapshot(self, *arguments)
+        self._exact_version = -1
 
-@pytest.mark.usefixtures("incomplete_checkpoints")
-def test_logged_amount_equals_the_increments_that_each_checkpoint_lacks(monkeypatch):
-    """With only `row_counters` in the gradient, a block is one increment that the oracle sees."""
-    compute_gradient = CountingWorkload.compute_gradient
-    check_increment = CounterOracle._check_increment
-    increments = []
-
-    def compute_row_counters(self, *arguments):
-        gradient = compute_gradient(self, *arguments)
-        tables = {ROW_COUNTERS: gradient.tables[ROW_COUNTERS]}
-        return Gradient(np.empty(0, np.int64), gradient.dense_values[:0], tables)
-
-    def record_increment(self, closed, cell, amount):
-        origin_step = cell[1] // WorkloadOptions.counter_rows_per_step % CELL_REUSE_PERIOD
-        increments.append((origin_step, closed.step))
-        check_increment(self, closed, cell, amount)
-
-    monkeypatch.setattr(CountingWorkload, "compute_gradient", compute_row_counters)
-    monkeypatch.setattr(CounterOracle, "_check_increment", record_increment)
-    settings = {"job.step_count": CELL_REUSE_PERIOD}
-    result = run_job(settings | {"cluster.sites": ["a"]}, [], straggler_probability=0.1)
-    carried_counts = summarize_records(result.records).restore_discards.carried_counts
-    steps = [record["step"] for record in result.get_records("checkpoint_saved")]
-    expected = [sum(origin < step <= applied for origin, applied in increments) for step in steps]
-    assert any(expected)
-    assert [carried_counts.get((1, step), 0) for step in steps] == expected
+    monkeypatch.setattr(Owner, "request_snapshot", request_without_flush)
+    monkeypatch.setattr(WorkerControl, "is_flushed", lambda *_: False)
+    settings = {"cluster.sites": ["a"], "checkpoint.interval_s": 0.5, "job.step_count": 80}
+    result = run_job(settings, [], straggler_probability=0.15)
+    crossed_steps = {
+        step
+        for record in result.get_records("step_closed")
+        if record["hop"] == "shard"
+        for group in record["messages"]
+        for step in range(group["step"] + 1, record["step"] + 1)
+    }
+    started_steps, saved_steps = (
+        {record["step"] for record in result.get_records(event)}
+        for event in ("checkpoint_started", "checkpoint_saved")
+    )
+    assert crossed_steps & started_steps and crossed_steps.isdisjoint(saved_steps)
 
 
 @pytest.mark.parametrize("faults", [[], [SERVER_KILL]], ids=["no_restore", "restore"])
-@pytest.mark.usefixtures("incomplete_checkpoints")
 def test_only_a_restore_discards_what_was_carried(faults):
     result = run_job({"checkpoint.interval_s": 1}, faults, weight_row_count=600)
     restored_step = result.get_records("generation_started")[-1]["first_step"]
-    carried = result.get_records("gradient_carried")
-    assert {record["node"].partition(":")[0] for record in carried} == {"worker", "server"}
-    expected = sum(record["block_count"] for record in carried if record["step"] == restored_step)
+    records, expected = add_carried_gradients(result.records), 3 * restored_step
     assert bool(expected) == bool(faults)
-    encoded = msgspec.msgpack.encode(summarize_records(result.records))
+    encoded = msgspec.msgpack.encode(summarize_records(records))
     summary = msgspec.msgpack.decode(encoded, type=JobSummary)
     assert summary.count_discarded_blocks().get("restore", 0) == expected
-    notes = " ".join(result.verification.promises[2].notes)
+    notes = " ".join(verify_records(records).promises[2].notes)
     assert (f"restores discarded {expected} gradient blocks" in notes) == bool(faults)
 
 
@@ -116,11 +99,10 @@ def test_report_counts_what_a_killed_process_had_pending(target):
     assert counts.get("lost_process", 0) == expected
 
 
-@pytest.mark.usefixtures("incomplete_checkpoints")
 def test_discarded_and_applied_shares_add_up_after_a_rollback(monkeypatch):
     """What was pending at the rollback is recomputed; what missed the checkpoint is discarded."""
     result = run_job({"checkpoint.interval_s": 1}, [SERVER_KILL], weight_row_count=600)
-    summary = summarize_records(result.records)
+    summary = summarize_records(add_carried_gradients(result.records))
     summary.degraded_links["link"] = DegradedLink("site:a", "server:0", 0, 0.3, max_duration_s=60)
     monkeypatch.setattr(verdict, "MAX_HARMLESS_DISCARDED_FRACTION", -1)
     report = build_report(summary, is_alive=False)

@@ -91,6 +91,7 @@ class Account:
     ) -> None:
         self.settle_steps(stop_step)
         for step, (row_count, _) in sorted(self._pending.items()):
+            self._totals.pending -= row_count
             self.discard_rows(shard, step, reason, row_count)
-        context, self._totals.pending, self._pending = self._context, 0, {}
+        context, self._pending = self._context, {}
         context.events.emit(AccountClosed(context.generation, shard, self._totals, is_evicted))

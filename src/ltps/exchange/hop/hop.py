@@ -56,6 +56,8 @@ class Hop(abc.ABC):
         self._has_roster_changed = True
         self._has_state_changed = True
         """Whether a client's `HopState` may be outdated."""
+        self._flushed_version = -1
+        """A job may stop at it, so clients must learn that no earlier gradient is pending."""
         self._scan_time = math.inf
         """When a bucket may close without further input."""
         self._awaits_homes = False
@@ -172,6 +174,8 @@ class Hop(abc.ABC):
         data = inbox.gatherings[FIRST_TILE].combine_descriptions().hyperparameters
         checksum = zlib.crc32(data) if data else None
         self._log.log_step(inbox.step, worker_count, checksum, now, estimate_ratio)
+        if inbox.is_flush:
+            self._flushed_version, self._has_state_changed = inbox.step + 1, True
 
     def _send_states(self) -> None:
         """Tell each client what has changed for it, and start or stop publishing to it."""
@@ -181,7 +185,7 @@ class Hop(abc.ABC):
         for client in self.roster.clients.values():
             if client.reported_members is None or client.is_removed:
                 continue
-            offers, settled_stop = {}, -1
+            offers, settled_stop = {}, min(self._flushed_version, settled_step)
             for member in client.members.values():
                 if member.first_step is None and (offer := self._get_offer(member.peer_id)):
                     offers[member.peer_id] = offer

@@ -59,7 +59,7 @@ class HopState(RoutingMessage, frozen=True):
     offers: dict[PeerId, JoinOffer]
     """For the joining members, of this hop and of all above it."""
     settled_step: int
-    """The highest `stop_step` of a member below which owners have applied every gradient."""
+    """Owners have applied all gradients below it. It follows only flushes and members' ends."""
     evicted_ids: list[PeerId]
     """The members of a relay that it must remove."""
 
