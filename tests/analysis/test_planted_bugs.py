@@ -31,7 +31,7 @@ BAD_LINK = Scenario(
     seed=1,
     config=LOSSY.config,
     workload=LOSSY.workload,
-    rules=[FaultRule(source="site:c", destination="server:0", drop=0.8, start_s=0.3, duration_s=2)],
+    rules=[FaultRule(source="site:c", drop=0.8, start_s=0.3, duration_s=2)],
 )
 LOSSY_WORKER = Scenario(
     seed=1,

@@ -350,7 +350,12 @@ class DeadlineMiss(MissWindow):
         lost_count = sum(evidence.lost_count for evidence in window)
         sent_count = sum(evidence.sent_count for evidence in window)
         total_loss = describe_excess_loss(lost_count, sent_count, "over all links")
-        losses = (*(evidence.excess_loss for evidence in window), total_loss)
+        sent_losses = dict.fromkeys(item for evidence in window for item in evidence.sent_losses)
+        losses = (
+            *(evidence.excess_loss for evidence in window),
+            *(item.measure_excess(self._evidence.overflows[item.site]) for item in sent_losses),
+            total_loss,
+        )
         if significant := [item for item in losses if item.log_likelihood_ratio > self._min_ratio]:
             fraction = min(max(item.fraction for item in significant), MAX_LOSS_FRACTION)
             timeout_ms = self._evidence.outages.get_timeout_ms(self._generation)

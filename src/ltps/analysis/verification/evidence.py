@@ -9,8 +9,6 @@ from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import msgspec
-
 from ltps.analysis.records import get_script_ms
 from ltps.analysis.verification.backlog import ScriptTimes
 from ltps.analysis.verification.handovers import HandoverEvidence
@@ -24,7 +22,14 @@ from ltps.analysis.verification.loss_statistics import (
 )
 from ltps.analysis.verification.masks import create_mask
 from ltps.analysis.verification.outages import Outage, OutageEvent, OutageEvidence
-from ltps.analysis.verification.path_faults import PathFault, find_excess_loss, find_path_fault
+from ltps.analysis.verification.path_faults import (
+    Overflow,
+    PathFault,
+    SentLoss,
+    find_overflow,
+    find_path_fault,
+    iterate_excess_losses,
+)
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     PlacementChanged,
@@ -49,6 +54,7 @@ LINK_WINDOW_DECAY = 0.98
 MAX_SCRIPT_DEADLINE_FRACTION = 0.9
 MAX_SCRIPT_INCREASE_FRACTION = 0.15
 """Of the deadline: what a step that closes by its longest timer leaves for a slower script."""
+_NO_COUNTERS = TransportCounters(0, 0, {}, 0, 0, {}, 0.0, 0)
 
 
 class Delay(NamedTuple):
@@ -95,6 +101,7 @@ class StepEvidence:
     path_faults: tuple[PathFault, ...] = ()
     excess_loss: ExcessLoss = NO_EXCESS_LOSS
     """That with the highest log-likelihood ratio of any link."""
+    sent_losses: tuple[SentLoss, ...] = ()
     outages: tuple[Outage, ...] = ()
 
 
@@ -133,6 +140,8 @@ class GenerationEvidence:
         """Those in which a hop may have had a sender that another hop served before."""
         self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
         self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
+        self.overflows: dict[str, list[Overflow]] = defaultdict(list)
+        """By site."""
         self.dispersion = DispersionEstimator()
         self.max_staleness = 0
         """Of dense parameters: how far a worker has run ahead of a shard."""
@@ -344,10 +353,7 @@ class EvidenceCollector:
         return counts
 
     def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
-        zeros = msgspec.structs.replace(
-            counters, rate_limited_s=0, lost_datagrams_by_site={}, acknowledged_datagrams_by_site={}
-        )
-        previous = self._counters.get(log, (-math.inf, zeros))
+        previous = self._counters.get(log, (-math.inf, _NO_COUNTERS))
         self._counters[log] = (log.header.monotonic, counters)
         outage_counts = self._count_outage_losses(log)
         if log.version is None:
@@ -359,9 +365,12 @@ class EvidenceCollector:
         deadline_ms = self._history.get_settings(generation).sync.step_deadline_ms or math.inf
         step_count, participation.recent_step_count = participation.recent_step_count, 0
         fault = find_path_fault(log, *previous, counters, deadline_ms, step_count)
-        loss = find_excess_loss(log, previous[1], counters, outage_counts)
-        if fault or loss[0]:
-            for step in range(first_step, last_step + 1):
+        steps = range(first_step, last_step + 1)
+        if overflow := find_overflow(previous[1], counters, steps):
+            self.generations[generation].overflows[log.header.site].append(overflow)
+        losses = tuple(iterate_excess_losses(log, previous[1], counters, outage_counts, steps))
+        if fault or losses:
+            for step in steps:
                 evidence = self.generations[generation].steps[step]
                 evidence.path_faults += (fault,) if fault else ()
-                evidence.excess_loss = max(evidence.excess_loss, loss)
+                evidence.sent_losses += losses

@@ -1,11 +1,11 @@
 """Excess loss, slow paths and full links, from two consecutive `transport_counters`."""
 
 from collections import Counter
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from ltps.analysis.verification.history import ProcessLog
 from ltps.analysis.verification.loss_statistics import (
-    NO_EXCESS_LOSS,
     ExcessLoss,
     describe_excess_loss,
 )
@@ -28,24 +28,58 @@ class PathFault(NamedTuple):
     """The longest delay that it explains."""
 
 
-def find_excess_loss(
+class Overflow(NamedTuple):
+    """Datagrams that one process's receive buffer dropped, which ltps must prevent."""
+
+    steps: range
+    dropped_count: int
+    fraction: float
+
+
+class SentLoss(NamedTuple):
+    sender: str
+    site: str
+    steps: range
+    lost_count: int
+    sent_count: int
+
+    def measure_excess(self, overflows: Iterable[Overflow] = ()) -> ExcessLoss:
+        """`overflows` are those in `site`. What they can account for is not the network's loss."""
+        count = sum(
+            min(item.dropped_count, item.fraction * self.sent_count)
+            for item in overflows
+            if item.steps.start < self.steps.stop and self.steps.start < item.steps.stop
+        )
+        path = f"from {self.sender} to site:{self.site}"
+        return describe_excess_loss(self.lost_count - count, self.sent_count - count, path)
+
+
+def find_overflow(
+    previous: TransportCounters, counters: TransportCounters, steps: range
+) -> Overflow | None:
+    count = counters.socket_overflow_count - previous.socket_overflow_count
+    received_count = counters.received_datagram_count - previous.received_datagram_count
+    return Overflow(steps, count, count / (count + received_count)) if count > 0 else None
+
+
+def iterate_excess_losses(
     log: ProcessLog,
     previous: TransportCounters,
     counters: TransportCounters,
     outage_counts: Counter[str | None],
-) -> ExcessLoss:
+    steps: range,
+) -> Iterator[SentLoss]:
     """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side.
 
     The probes of an outage are no evidence of loss at any other time.
     """
-    loss = NO_EXCESS_LOSS
     for site, total_lost in counters.lost_datagrams_by_site.items():
         lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
         lost = max(lost - outage_counts[site] - outage_counts[None], 0)
         sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
         sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
-        loss = max(loss, describe_excess_loss(lost, sent, f"from {log.node} to site:{site}"))
-    return loss
+        if (loss := SentLoss(log.node, site, steps, lost, sent)).measure_excess().fraction:
+            yield loss
 
 
 def find_path_fault(
