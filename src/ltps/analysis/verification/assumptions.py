@@ -6,6 +6,7 @@ script explains it once per shard or worker. Time in the code of ltps explains n
 does a receiver's own account of a delay.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Mapping
 from typing import Literal, NamedTuple
@@ -13,6 +14,7 @@ from typing import Literal, NamedTuple
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.text import format_names
 from ltps.analysis.verification.loss_statistics import (
+    MIN_LOG_LIKELIHOOD_RATIO,
     compute_log_likelihood_ratio,
     describe_excess_loss,
 )
@@ -26,6 +28,8 @@ MAX_SERVER_HOP_COUNT = 3
 MIN_BUSY_DEADLINE_FRACTION = 0.25
 MAX_LOSS_FRACTION = 0.8
 """Higher loss is an outage, whose duration is measured."""
+MIN_TOTAL_OUTAGE_COUNT = MIN_LOG_LIKELIHOOD_RATIO / -math.log(MAX_LOSS_FRACTION)
+"""So many consecutive lost datagrams are improbable even at MAX_LOSS_FRACTION."""
 
 
 class Diagnosis(NamedTuple):
@@ -344,15 +348,24 @@ class DeadlineMiss(MissWindow):
             if compute_log_likelihood_ratio(count, count) > self._min_ratio
         }
 
+    def _has_total_outage(self, step: int) -> bool:
+        """Its lost chunks show no loss rate. A sender logs it after `step`, or before."""
+        return any(
+            outage.datagram_count >= MIN_TOTAL_OUTAGE_COUNT
+            for evidence in filter(None, map(self._evidence.steps.get, (step, step + 1)))
+            for outage in evidence.outages
+        )
+
     def _iterate_network_faults(self) -> Iterator[tuple[float, str]]:
         """With loss, a step needs 1 / (1 - loss)^2 attempts at what takes one failure timeout."""
         window = self._window.values()
-        lost_count = sum(evidence.lost_count for evidence in window)
-        sent_count = sum(evidence.sent_count for evidence in window)
+        received = [item for step, item in self._window.items() if not self._has_total_outage(step)]
+        lost_count = sum(evidence.lost_count for evidence in received)
+        sent_count = sum(evidence.sent_count for evidence in received)
         total_loss = describe_excess_loss(lost_count, sent_count, "over all links")
         sent_losses = dict.fromkeys(item for evidence in window for item in evidence.sent_losses)
         losses = (
-            *(evidence.excess_loss for evidence in window),
+            *(evidence.excess_loss for evidence in received),
             *(item.measure_excess(self._evidence.overflows[item.site]) for item in sent_losses),
             total_loss,
         )

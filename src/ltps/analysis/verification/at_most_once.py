@@ -41,6 +41,8 @@ class _Receiver:
     """By role: [first step, last step, senders], for the steps before `accepted_senders`."""
     shard_steps: range = range(0)
     """From the first to the last step in which it was the shard."""
+    aggregated_senders: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """By sender role and site: those of which it was an aggregator."""
 
     def archive_steps(self, stop_step: float) -> None:
         for step, role in sorted(key for key in self.accepted_senders if key[0] < stop_step):
@@ -179,6 +181,8 @@ class AtMostOnceCheck(PromiseCheck):
                 sender = forwarding.get_sender_name(role, repeated.bit_length() - 1)
                 problem = f"accepted the message of {sender} for step {group.step} a second time"
             accepted |= mask
+            if event.hop == "aggregator":
+                receiver.aggregated_senders[role, group.site] |= mask
         receiver.accepted_senders[key] = accepted
         receiver.all_senders[role] |= accepted
         receiver.accepted_counts[role, group.site] += group.accepted_chunk_count
@@ -216,19 +220,37 @@ class AtMostOnceCheck(PromiseCheck):
             for first, last, mask in receiver.spans["worker"]
         )
 
+    def _find_exclusive_senders(
+        self, generation: int, first: tuple[ProcessLog, int], second: tuple[ProcessLog, int]
+    ) -> dict[str, int]:
+        """Return, by role, the senders whose messages only one of two receivers may have."""
+        # A relay, whose shard is -1, receives for all shards.
+        if first[1] == second[1] or -1 in (first[1], second[1]):
+            return dict.fromkeys(("worker", "relay", "server"), -1)
+        masks: Counter[str] = Counter()
+        sites = {first[0].header.site, second[0].header.site}
+        # The aggregators of a site divide all slots, so its senders need no other site's.
+        if len(sites) > 1 and self.history.get_settings(generation).sync.aggregation:
+            receivers = self._receivers[generation]
+            for (role, site), mask in receivers[first].aggregated_senders.items():
+                if site in sites:
+                    masks[role] |= mask & receivers[second].aggregated_senders[role, site]
+        return masks
+
     def _check_routes(self, generation: int) -> None:
         """Receivers deduplicate independently, so only one may accept and pass on a message."""
         receivers = self._receivers[generation]
         for receiver in receivers.values():
             receiver.archive_steps(float("inf"))
         for (log, shard), (other_log, other_shard) in combinations(receivers, 2):
-            # A relay, whose shard is -1, receives for all shards.
-            if shard != other_shard and -1 not in (shard, other_shard):
-                continue
             key, other = (generation, max(shard, other_shard)), receivers[other_log, other_shard]
+            masks = self._find_exclusive_senders(generation, (log, shard), (other_log, other_shard))
+            if not any(masks.values()):
+                continue
             messages = (
                 (self.history.forwarding[generation].get_sender_name(role, number), step)
                 for role, number, step in receivers[log, shard].iterate_shared_messages(other)
+                if masks[role] >> number & 1
             )
             descriptions = (
                 f"the message of {sender} for step {step}"
