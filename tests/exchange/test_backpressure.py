@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.exchange.hop.lateness import BUDGET_FRACTION
 from ltps.link.endpoint import Endpoint
 from ltps.simulation import Scenario, create_config, run_scenario
 from ltps.simulation.workload import WorkloadOptions
@@ -37,19 +38,28 @@ def run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows):
 
 
 @pytest.mark.parametrize(("sender", "worker"), SENDERS)
-def test_private_messages_that_miss_their_stage_are_accepted(monkeypatch, sender, worker):
+def test_private_messages_that_miss_their_bucket_are_accepted(monkeypatch, sender, worker):
     result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows=True)
     assert [text for text in result.violations if "deadline" not in text] == []
-    groups = [group for record in result.get_records("step_closed") for group in record["messages"]]
-    assert any(group.get("is_cold") and group["accepted_chunk_count"] for group in groups)
-    assert accounts[-1]["discarded"] < 0.1 * accounts[-1]["computed"]
+    assert any(
+        group["step"] < record["step"] and group["accepted_chunk_count"]
+        for record in result.get_records("step_closed")
+        for group in record["messages"]
+    )
+    assert result.counts["counted_cells"] == result.counts["pushed_cells"]
+    assert accounts[-1]["discarded"] == 0
 
 
 @pytest.mark.parametrize(("sender", "worker"), SENDERS)
 def test_slow_uplink_sets_the_pace_instead_of_queueing_stale_gradients(monkeypatch, sender, worker):
     result, accounts = run_with_slow_uplink(monkeypatch, sender, worker, has_private_rows=False)
-    # The oracle does not know of the rate limit; `ltps verify` must find the cause in the logs.
     assert [text for text in result.violations if "missed the deadline" not in text] == []
     assert sum(record["node"] == worker for record in result.get_records("worker_step")) == 100
-    assert max(account["pending"] for account in accounts) < 5 * accounts[0]["computed"]
+    assert max(step - account["oldest_pending_step"] for step, account in enumerate(accounts)) < 5
+    late_steps = {
+        record["step"]
+        for record in result.get_records("step_closed")
+        if record["hop"] == "aggregator" and record["sites"][0]["absent_senders"]
+    }
+    assert 0 < len(late_steps) <= 4 + BUDGET_FRACTION * 100
     assert accounts[-1]["discarded"] == 0

@@ -1,152 +1,137 @@
-"""Gradients, dense deltas, the precision of rows, and messages that travel as chunks."""
+"""The keys of a payload, and the values of a "compact" one."""
 
 import numpy as np
 import pytest
-from ltps.exchange.pull.dense_copy import DenseCopy
-from ltps.exchange.pull.row_keys import decode_keys, encode_keys
-from ltps.exchange.push.gradient_encoder import GradientEncoder
-from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.wire.chunked_messages import SERIAL_COUNT, MessageAssembler, split_message
-from ltps.exchange.wire.chunks import concatenate_chunks
+import torch
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
-from ltps.exchange.compact.row_precision import RowPrecision
-from ltps.exchange.worker.gradient import Gradient
-from ltps.tensors.codec import FP32, INT16, select_integer_encoding
-from ltps.tensors.shard_state import ShardState
-from tests.exchange.support import create_context, decode_chunks
+from ltps.exchange.client.tile import Tile
+from ltps.exchange.client.upstream import create_tile_plan
+from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
+from ltps.exchange.compact.row_encoding import decode_rows, encode_rows
+from ltps.exchange.compact.tile_differences import PublishedTile, encode_differences
+from ltps.exchange.plans.plan import Plan, Rows
+from ltps.exchange.wire.payloads import FIRST_TILE, Keys, TileValues
+from ltps.tensors.codec import BF16, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
+from ltps.tensors.layout import ANY_ID
+from tests.exchange.support import TABLE_SEGMENT, create_layout
 
-
-def test_rounding_errors_of_a_constant_dense_gradient_average_out():
-    context, generator = create_context(dense_row_count=50, shard_count=3), np.random.default_rng(0)
-    encoder, total = GradientEncoder(context, [0, 1, 2]), StepSum(context, 0, "shard")
-    gradient = Gradient(np.arange(50), generator.uniform(-1, 1, (50, 64)).astype(np.float32), {})
-    for _ in range(1000):
-        for chunks in encoder.encode_gradient(gradient, 0, None).critical:
-            total.add_batch(chunks)
-    expected = 1000 * gradient.dense_values[total.blocks.ids]
-    assert total.blocks.values[:50] == pytest.approx(expected, rel=0.01)
+MAX_ERROR_DIVISORS = {INT8: 251, INT12: 4050, INT16: 64_000}
+"""Of a block's largest magnitude."""
 
 
-@pytest.mark.parametrize("width", [1, 64, 65, 200])
-def test_rows_of_any_width_reach_their_shards(width):
-    context, ids = create_context(width=width, shard_count=4), np.arange(0, 5000, 7)
-    values = np.random.default_rng(0).standard_normal((len(ids), width), np.float32)
-    gradient = Gradient(ids[:0], np.empty((0, 64), np.float32), {"table": (ids, values)})
-    encoder, received = GradientEncoder(context, [0, 1, 2, 3]), np.zeros_like(values)
-    encoded = encoder.encode_gradient(gradient, 0, lambda table, ids: ids < 0)
-    for shard, chunks in enumerate(encoded.critical):
-        total = StepSum(context, 0, "shard", None)
-        total.add_batch(chunks)
-        positions = np.arange(total.blocks.count)
-        row_ids, rows = context.stripes.join_blocks(1, total.blocks, positions)
-        assert (context.layout.locate_rows(1, row_ids) == shard).all()
-        received[row_ids // 7] += rows
-    assert (abs(received - values) <= abs(values) / 8).all()
+def encode_values(values, encoding, seed=0):
+    """Return the plan, its positions and their encoding."""
+    plan = Plan(np.array([values.shape[1]]))
+    positions = plan.insert_rows(0, np.arange(len(values)))
+    max_errors = np.full(1, np.inf, np.float32)  # So INT8 stands for itself.
+    arguments = np.array([encoding]), max_errors, seed
+    return plan, positions, encode_rows(plan, positions, values.reshape(-1), *arguments)
 
 
-def test_copies_are_bit_identical_with_duplicates_reordering_and_a_late_subscriber():
-    context, generator = create_context(dense_row_count=300), np.random.default_rng(0)
-    shard, early, late = (DenseCopy(context, [0]) for _ in range(3))
-    values = generator.standard_normal((300, 64), np.float32)
-    early_batches, late_batches = [shard.set_version(0, 0, values, is_exact=True)], []
-    for version in range(1, 30):
-        values = values + 0.7**version * generator.standard_normal((300, 64), np.float32)
-        early_batches.append(shard.set_version(0, version, values, is_exact=False))
-        if version >= 10:
-            late_batches += shard.list_chunks(0, -1) if version == 10 else early_batches[-1:]
-    for copy, batches in (early, early_batches), (late, late_batches):
-        chunks = concatenate_chunks(2 * batches)
-        for key, run in context.split_runs(chunks[generator.permutation(len(chunks))]):
-            copy.add_chunks(key, run)
-        assert copy.versions == {0: 29}
-        subscriber = DenseCopy(context, [0])
-        for key, run in context.split_runs(concatenate_chunks(copy.list_chunks(0, -1))):
-            subscriber.add_chunks(key, run)
-        subscriber.update_values()
-        assert subscriber.values.tobytes() == copy.values.tobytes() == shard.values.tobytes()
-    assert abs(shard.values - values).max() < 2e-5
-    assert len(decode_chunks(context, early_batches[-1])[1]) == 300
-    assert early_batches[-1].lengths.sum() < 1.1 * values.size
+def round_values(values, encoding, seed=0):
+    plan, positions, encoded = encode_values(values, encoding, seed)
+    return decode_rows(plan, positions, *encoded)[0].reshape(values.shape)
 
 
-@pytest.mark.parametrize("first_serial", [0, SERIAL_COUNT - 3])
-def test_chunked_messages_arrive_once_despite_duplicates_and_reordering(first_serial):
-    context, generator = create_context(chunk_size=100), np.random.default_rng(0)
-    messages = [bytearray(generator.bytes(size)) for size in (1, 79, 80, 158, 5000, 3)]
-    batches = [
-        split_message(data, context.generation, serial, 100)
-        for serial, data in enumerate(messages, first_serial)
-    ]
-    chunks, assembler, received = concatenate_chunks(3 * batches), MessageAssembler(100), []
-    assembler._first_serials[b"peer"] = first_serial
-    for key, run in context.split_runs(chunks[generator.permutation(len(chunks))]):
-        if (data := assembler.add_chunks(b"peer", key.message_id, run)) is not None:
-            received.append(data.tobytes())
-    assert sorted(received) == sorted(messages)
-    assert not assembler._messages
+@given(st.lists(st.integers(0, 300) | st.integers(-(2**63), 2**63 - 1), max_size=200))
+def test_keys_round_trip_with_any_int64_ids(ids):
+    layout, ids = create_layout(), np.array(ids, np.int64)
+    layout.row_counts[TABLE_SEGMENT] = ANY_ID
+    segments = np.full_like(ids, TABLE_SEGMENT)
+    assert np.array_equal(Keys.from_arrays(segments, ids).decode_arrays(layout), (segments, ids))
 
 
-@pytest.mark.parametrize("key", [(-1, 1), (5000, 1), (-(2**63), 1), (2**63 - 1, 1), (0, 0), (0, 2)])
-def test_request_with_a_key_outside_the_tables_is_empty(key):
-    stripes, keys = create_context().stripes, np.array([(4999, 1), (0, 1), key])
-    assert np.array_equal(decode_keys(encode_keys(keys, np.arange(2)).data, stripes), keys[:2].T)
-    assert not len(decode_keys(encode_keys(keys, np.arange(3)).data, stripes)[0])
-
-
-def test_precision_of_rows_follows_the_smallest_column_of_the_typical_row():
-    context = create_context(width=8)
-    state, ids = ShardState(context.layout, 0), np.arange(32)
-    precision, update = RowPrecision(context.stripes, state), np.ones((32, 8), np.float32)
-    update[:10], update[:, 3] = 1000, 0.01
-
-    def apply_update(scale):
-        precision.sample_rows({1: (ids, update)})
-        state.parameters[1][ids] = state.parameters[1][ids] * (scale == 1) + scale * update
-        precision.measure_updates()
-        return precision.get_max_errors()[1]
-
-    assert precision.get_max_errors()[1] == 0
-    assert [apply_update(1) for _ in range(50)][-1] == pytest.approx(0.0025, rel=0.01)
-    state.parameters[1][:] = 0
-    assert apply_update(1e-3) == pytest.approx(2 * 0.0025e-3, rel=0.01)
-
-
-def measure_max_error(update, step_count=50):
-    context = create_context(width=8)
-    state, ids = ShardState(context.layout, 0), np.arange(32)
-    precision = RowPrecision(context.stripes, state)
-    for _ in range(step_count):
-        state.parameters[1][ids] = 0
-        precision.sample_rows({1: (ids, update)})
-        state.parameters[1][ids] = update
-        precision.measure_updates()
-    return precision.get_max_errors()[1]
-
-
-@pytest.mark.parametrize(("smallest_update", "expected"), [(1e-3, 5e-4), (0.5, 0.25), (0, 0.25)])
-def test_majority_of_new_rows_does_not_coarsen_converged_rows(smallest_update, expected):
-    update = np.ones((32, 8), np.float32)
-    update[::5] = smallest_update
-    assert measure_max_error(update) == pytest.approx(expected, rel=0.01)
-
-
-@pytest.mark.parametrize(
-    ("offset", "update", "step_count", "expected"),
-    [(1e5, 0, 0, FP32), (1e5, 0.01, 50, FP32), (1e5, 8, 50, INT16), (10, 0, 0, FP32)],
+@settings(deadline=None)
+@given(
+    row_count=st.integers(1, 200),
+    width=st.integers(1, 200),
+    encoding=st.sampled_from([FP32, BF16, INT16, INT12, INT8, E4M3]),
 )
-def test_block_is_fp32_if_int16_would_exceed_the_error(offset, update, step_count, expected):
-    block = np.array([offset, *[1] * 7], np.float32)
-    max_error = measure_max_error(np.full((32, 8), update, np.float32), step_count)
-    assert max_error == pytest.approx(update / 4, rel=0.01)
-    assert select_integer_encoding(block, max_error) == expected
+def test_rows_of_any_width_round_trip(row_count, width, encoding):
+    values = np.random.default_rng(0).standard_normal((row_count, width), np.float32)
+    decoded = round_values(values, encoding, seed=99 * (encoding == E4M3))
+    if divisor := MAX_ERROR_DIVISORS.get(encoding):
+        assert (abs(decoded - values) <= abs(values).max(axis=1, keepdims=True) / divisor).all()
+    elif encoding == E4M3:
+        assert (abs(decoded - values) <= abs(values) / 8).all()
+    else:
+        dtype = torch.float32 if encoding == FP32 else torch.bfloat16
+        assert np.array_equal(decoded, torch.from_numpy(values).to(dtype).float().numpy())
 
 
-def test_precision_of_rows_follows_the_median_of_all_stages():
-    context = create_context(width=8)
-    state = ShardState(context.layout, 0)
-    precision = RowPrecision(context.stripes, state)
-    for _ in range(50):
-        for ids, size in (np.arange(40), 100), (np.arange(40, 400), 1):
-            precision.sample_rows({1: (ids, None)}, is_first_stage=size == 100)
-            state.parameters[1][ids] += size
-    assert precision.get_max_errors()[1] == pytest.approx(0.25, rel=0.01)
+@pytest.mark.parametrize("width", [5, 64, 200])
+def test_forwarded_rows_are_not_rounded_again(width):
+    values = np.random.default_rng(0).standard_normal((100, width), np.float32)
+    plan, positions, encoded = encode_values(values, INT8)
+    cache, selected = EncodedRowCache(plan), positions[::-3].copy()
+    stored = cache.store_rows(positions, *encoded).reshape(values.shape)
+    forwarded, _ = decode_rows(plan, selected, *cache.gather_rows(selected))
+    assert forwarded.tobytes() == stored[selected].tobytes()
+
+
+def test_tile_copies_are_bit_identical_with_duplicates_reordering_and_a_late_client():
+    generator, positions = np.random.default_rng(0), np.arange(300)
+    target = Rows(plan := create_tile_plan(np.array([64]), positions))
+    target.store_rows(positions, generator.standard_normal(300 * 64, np.float32))
+    published = PublishedTile(0, Rows(plan))
+    published.rows.store_rows(positions, target.values)
+    early, late = [(TileValues(FIRST_TILE, 0, 0, None), target.values.copy())], []
+    for version in range(1, 30):
+        target.values += 0.7**version * generator.standard_normal(300 * 64, np.float32)
+        encodings, data = encode_differences(published.approach_values(version, target), positions)
+        early.append((TileValues(FIRST_TILE, version, 0, None, version - 1, encodings), data))
+        if version == 10:
+            late.append((TileValues(FIRST_TILE, version, 0, None), published.rows.values.copy()))
+    for messages in 2 * early, 2 * (late + early[11:]):
+        tile, copy = Tile(plan, {b"server": positions}), Rows(plan)
+        for index in generator.permutation(len(messages)):
+            tile.add_values(b"server", *messages[index])
+        tile.write_values(copy)
+        assert (tile.version, copy.values.tobytes()) == (29, published.rows.values.tobytes())
+    assert abs(published.rows.values - target.values).max() < 2e-5
+    assert len(encodings) + len(data) < 1.1 * target.values.size
+
+
+@pytest.mark.parametrize("width", [5, 64])
+def test_stochastic_rounding_is_unbiased(width):
+    values = np.tile(np.resize(np.float32([1.003, 0.01, -0.05, 1.99, 0]), width), (20_000, 1))
+    decoded = round_values(values, E4M3, seed=12345)
+    assert decoded.mean(axis=0, dtype=np.float64) == pytest.approx(values[0], rel=3e-4)
+
+
+@pytest.mark.parametrize("width", [4, 16, 64])
+@pytest.mark.parametrize("decade_count", [2, 4, 5, 30])
+def test_relative_error_of_a_gradient_does_not_depend_on_its_neighbors(width, decade_count):
+    generator = np.random.default_rng(0)
+    values = 10 ** generator.uniform(-decade_count / 2, decade_count / 2, (2000, width))
+    values = (values * generator.integers(-1, 2, values.shape)).astype(np.float32)
+    assert (abs(round_values(values, E4M3, seed=99) - values) <= abs(values) / 8).all()
+
+
+def test_delta_has_a_relative_error_of_a_seventeenth_within_its_range():
+    generator = np.random.default_rng(0)
+    values = (2 ** generator.uniform(-20, 0, (2000, 64)) * generator.choice([-1, 1], 64)).astype(
+        "f4"
+    )
+    limits = np.maximum(abs(values) / 16.99, abs(values).max(axis=1, keepdims=True) * 2**-14)
+    assert (abs(round_values(values, E4M3) - values) <= limits).all()
+
+
+def test_normal_and_sparse_gradients_take_about_one_byte_per_value():
+    values = np.random.default_rng(0).standard_normal((1000, 64), np.float32)
+    values[::2, 16:] = 0
+    assert sum(map(len, encode_values(values, E4M3)[2])) < 1.1 * values.size
+
+
+@pytest.mark.parametrize("encoding", [E4M3, INT8, INT12, INT16, BF16])
+def test_non_finite_values_survive_every_encoding(encoding):
+    values = np.float32([[np.nan, 1, 0, 0], [0, -np.inf, 3e38, 2]])
+    assert np.array_equal(round_values(values, encoding), values, equal_nan=True)
+
+
+def test_values_that_would_overflow_an_optimizer_are_not_finite():
+    values = np.float32([[1, 1e18], [np.nan, 0], [0, -np.inf], [-2e18, 0]])
+    assert find_finite_rows(values, False).tolist() == [True, False, False, False]
+    assert find_finite_rows(values, True).tolist() == [True, False, False, True]

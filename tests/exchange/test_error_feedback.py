@@ -1,137 +1,139 @@
-"""The rounding errors of a block that recurs must not accumulate."""
+"""With "compact", the rounding errors of a row that recurs must not accumulate."""
 
+import msgspec
 import numpy as np
 import pytest
-from ltps.exchange.push import gradient_encoder
-from ltps.exchange.push.gradient_encoder import GradientEncoder
-from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.wire.chunks import concatenate_chunks
 
-from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.client.upstream import create_tile_plan
+from ltps.exchange.compact.gradient_rounder import GradientRounder
+from ltps.exchange.compact.row_encoding import decode_rows
+from ltps.exchange.plans.plan import Rows
+from ltps.exchange.wire.payloads import FIRST_TILE, SHARED, Description
 from ltps.tensors.model import GroupSpec
-from tests.exchange.support import create_context, decode_chunks
+from tests.exchange.support import TABLE_SEGMENT, create_context, create_layout, create_rows
 
 DENSE_ROW_COUNT, ROW_COUNT, HOT_IDS = 40, 5000, np.arange(0, 60, 3)
+DENSE_SIZE = 64 * DENSE_ROW_COUNT
+CLIPPED = Description(norm_limit=(1.0, 2.0))
+UNCLIPPED = Description()
 
 
-def mark_no_rows(table, ids):
-    return np.zeros(len(ids), np.bool_)
+class Sender:
+    """A gradient is the tile's values, followed by those of the rows in `ids`."""
+
+    def __init__(self, width=8, index=0, group=None):
+        context = create_context(create_layout(ROW_COUNT, width, DENSE_ROW_COUNT, group), index)
+        self._widths, self._rounder = context.topology.widths, GradientRounder(context)
+        self._tile_plan = create_tile_plan(self._widths, np.arange(DENSE_ROW_COUNT))
+
+    def round_gradient(
+        self, step, values, ids=HOT_IDS, description=UNCLIPPED, norm=None, is_late=False
+    ):
+        """Return what the next hop decodes. `norm` is that of the previous step, if it is known."""
+        tile, parts = Rows(self._tile_plan), []
+        tile.store_rows(np.arange(DENSE_ROW_COUNT), np.float32(values[:DENSE_SIZE]))
+        table = create_rows(self._widths, TABLE_SEGMENT, ids, values[DENSE_SIZE:])
+        averaged_norm = None if norm is None else (step - 1, norm)
+        for bucket, rows in (FIRST_TILE, tile), (SHARED, table):
+            self._rounder.begin_bucket(step, bucket, rows.plan, description, averaged_norm, is_late)
+            for positions in np.array_split(rows.list_positions(), 3):  # One for each next hop.
+                encoded = self._rounder.encode_rows(rows, positions)
+                parts.append(decode_rows(rows.plan, positions, *encoded)[0])
+        return np.concatenate(parts).astype(np.float64)
 
 
-def draw_gradient(generator, width, cold_count=10, scale=1.0):
-    ids = np.union1d(HOT_IDS, generator.integers(100, ROW_COUNT, cold_count))
-    dense, rows = (
-        (scale * generator.uniform(0.5, 1, shape) * generator.choice((-1, 1))).astype(np.float32)
-        for shape in ((DENSE_ROW_COUNT, 64), (len(ids), width))
-    )
-    return Gradient(np.arange(10), dense[:10], {"table": (ids, rows)}, [(10, dense[10:])])
-
-
-def flatten_gradient(gradient):
-    """Return the values that every step has."""
-    dense = np.concatenate([values for _, values in gradient.iterate_dense_parts()])
-    return np.append(dense, gradient.tables["table"][1][: len(HOT_IDS)]).astype(np.float64)
-
-
-def flatten_chunks(context, batches):
-    totals = np.zeros((len(context.stripes.widths), ROW_COUNT, 64))
-    stripes, ids, values = decode_chunks(context, concatenate_chunks(batches))
-    np.add.at(totals, (stripes, ids), values)
-    widths = enumerate(context.stripes.widths[1:], 1)
-    rows = np.hstack([totals[stripe, HOT_IDS, :width] for stripe, width in widths])
-    return np.append(totals[0, :DENSE_ROW_COUNT], rows)
+def draw_values(generator, width=8, ids=HOT_IDS, scale=1.0):
+    values = scale * generator.uniform(0.5, 1, DENSE_SIZE + width * len(ids))
+    return np.float32(values * generator.choice((-1, 1))).astype(np.float64)
 
 
 @pytest.mark.parametrize("width", [5, 64, 100])
-@pytest.mark.parametrize("has_aggregators", [False, True])
-@pytest.mark.parametrize("slice_size", [7, gradient_encoder.SLICE_ROW_COUNT])
-def test_total_error_stays_that_of_one_step_per_hop(
-    width, has_aggregators, slice_size, monkeypatch
-):
-    monkeypatch.setattr(gradient_encoder, "SLICE_ROW_COUNT", slice_size)
-    context = create_context(width=width, dense_row_count=DENSE_ROW_COUNT, shard_count=3)
-    worker, generator, error = GradientEncoder(context, [0, 1, 2]), np.random.default_rng(0), 0
-    aggregators = [GradientEncoder(context, [shard]) for shard in range(3)]
+@pytest.mark.parametrize("has_aggregator", [False, True])
+def test_total_error_stays_that_of_one_step_per_hop(width, has_aggregator):
+    worker, aggregator = Sender(width), Sender(width, index=1)
+    generator, error = np.random.default_rng(0), 0
     for step in range(100):
-        gradient = draw_gradient(generator, width, cold_count=10 + 5 * step)
-        batches = worker.encode_gradient(gradient, step, mark_no_rows).critical
-        for shard, aggregator in enumerate(aggregators if has_aggregators else ()):
-            total = StepSum(context, step, "aggregator")
-            total.add_batch(batches[shard])
-            total.blocks.values[: total.blocks.count] *= 1.1  # Or no rounding would be left to do.
-            (batches[shard],) = aggregator.encode_sum(total.blocks, step)
-        scale = 1.1 if has_aggregators else 1
-        error += flatten_chunks(context, batches) / scale - flatten_gradient(gradient)
-    assert abs(error).max() < 0.126 * (1 + has_aggregators)  # About 1 without feedback.
+        ids = np.union1d(HOT_IDS, generator.integers(100, ROW_COUNT, 10 + 5 * step))
+        values = draw_values(generator, width, ids)
+        received = worker.round_gradient(step, values, ids)
+        if has_aggregator:  # Without the factor, no rounding would be left to do.
+            received = aggregator.round_gradient(step, 1.1 * received, ids) / 1.1
+        error += (received - values)[: DENSE_SIZE + width * len(HOT_IDS)]
+    assert abs(error).max() < 0.126 * (1 + has_aggregator)  # About 1 without feedback.
 
 
-@pytest.mark.parametrize("is_norm_known", [False, True])
-def test_error_of_a_clipped_outlier_is_clipped_too(is_norm_known):
-    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
-    encoder = GradientEncoder(context, [0], lambda: (0, 1e6) if is_norm_known else None)
-    encoder.errors.norm_limit, errors = (1.0, 2.0), []
-    for step, scale in enumerate((1e6, 1)):
-        gradient = draw_gradient(generator, 8, scale=scale)
-        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
-        errors.append((flatten_chunks(context, batches) - flatten_gradient(gradient)) / scale)
-    assert abs(errors[0]).max() > 0.03
-    assert abs(errors[1] + is_norm_known * errors[0]).max() < 2**-7
+def test_rounding_errors_of_a_constant_gradient_average_out():
+    sender, values = (
+        Sender(),
+        np.random.default_rng(0).uniform(-1, 1, DENSE_SIZE + 8 * len(HOT_IDS)),
+    )
+    total = sum(sender.round_gradient(step, values) for step in range(1000))
+    assert total == pytest.approx(1000 * values, rel=0.01)
 
 
+def test_small_values_beside_large_ones_add_up():
+    sender, values = Sender(), np.ones(DENSE_SIZE + 8 * len(HOT_IDS))
+    is_small = np.arange(len(values)) % 64 < 16
+    values[is_small] = 5e-5
+    total = sum(sender.round_gradient(step, values)[is_small].mean() for step in range(2860))
+    assert total == pytest.approx(2860 * 5e-5, rel=0.02)
+
+
+@pytest.mark.parametrize("norm", [None, 1e6])
 @pytest.mark.parametrize("sends_zeros", [False, True])
-def test_dense_values_keep_their_errors_through_steps_without_a_gradient(sends_zeros):
-    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
-    encoder, error = GradientEncoder(context, [0]), 0
-    for step in range(0, 300, 1 if sends_zeros else 3):
-        gradient = draw_gradient(generator, 8, scale=float(step % 3 == 0))
-        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
-        error += flatten_chunks(context, batches) - flatten_gradient(gradient)
-    assert abs(error[: 64 * DENSE_ROW_COUNT]).max() < 0.126  # About 1 without feedback.
+def test_error_of_a_clipped_outlier_reaches_no_later_step(norm, sends_zeros):
+    sender, generator = Sender(), np.random.default_rng(0)
+    outlier = draw_values(generator, scale=1e6)
+    received = sender.round_gradient(0, outlier, description=CLIPPED, norm=0.0)
+    assert abs(received - outlier).max() > 0.03e6
+    values = draw_values(generator, scale=float(not sends_zeros))
+    received = sender.round_gradient(1, values, description=CLIPPED, norm=norm)
+    assert abs(received - values).max() < 2**-7
+    values = draw_values(generator)
+    received = sender.round_gradient(2, values, description=CLIPPED, norm=0.0)
+    assert received == pytest.approx(values, 0.13)
 
 
-@pytest.mark.parametrize("sends_zeros", [False, True])
-def test_error_of_a_clipped_outlier_reaches_no_later_step(sends_zeros):
-    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
-    norms = {0: 1e6, 1: 0.0}
-    encoder = GradientEncoder(context, [0], lambda: (step - 1, norms.get(step - 1, 0.0)))
-    encoder.errors.norm_limit = 1.0, 2.0
-    for step, scale in [(0, 1e6), *[(1, 0.0)] * sends_zeros, (2, 1.0)]:
-        gradient = draw_gradient(generator, 8, scale=scale)
-        batches = encoder.encode_gradient(gradient, step, mark_no_rows).critical
-    assert flatten_chunks(context, batches) == pytest.approx(flatten_gradient(gradient), 0.13)
+def test_dense_values_keep_their_errors_through_steps_without_a_gradient():
+    sender, generator, error = Sender(), np.random.default_rng(0), 0
+    for step in range(300):
+        values = draw_values(generator, scale=float(step % 3 == 0))
+        error += sender.round_gradient(step, values) - values
+    assert abs(error[:DENSE_SIZE]).max() < 0.126  # About 1 without feedback.
 
 
-def test_zeros_and_skipped_or_late_table_rows_get_no_error():
-    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
-    encoder = GradientEncoder(context, [0])
-    for step, later_step, scale, start in (0, 1, 0.0, 0), (10, 12, 1.0, 64 * DENSE_ROW_COUNT):
-        encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), step, mark_no_rows)
-        gradient = draw_gradient(generator, 8, scale=scale)
-        batches = encoder.encode_gradient(gradient, later_step, mark_no_rows).critical
-        expected = flatten_gradient(gradient)[start:]
-        assert flatten_chunks(context, batches)[start:] == pytest.approx(expected, 0.13)
-    encoder.encode_gradient(draw_gradient(generator, 8, scale=1e6), 13, mark_no_rows)
-    total = StepSum(context, 14, "aggregator")
-    total.add_batch(batches[0])
-    forwarded = encoder.encode_sum(total.blocks, 14)
-    rows, expected = (flatten_chunks(context, item)[start:] for item in (forwarded, batches))
-    assert np.array_equal(rows, expected)
+def test_zeros_get_no_error():
+    sender, generator = Sender(), np.random.default_rng(0)
+    sender.round_gradient(0, draw_values(generator, scale=1e6))
+    assert not sender.round_gradient(1, draw_values(generator, scale=0)).any()
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_skipped_or_late_table_rows_get_no_error(is_late):
+    sender, generator = Sender(), np.random.default_rng(0)
+    sender.round_gradient(0, draw_values(generator, scale=1e6))
+    if not is_late:
+        sender.round_gradient(1, draw_values(generator), HOT_IDS + 1)
+    values = draw_values(generator)
+    received = sender.round_gradient(0 if is_late else 2, values, is_late=is_late)
+    assert received[DENSE_SIZE:] == pytest.approx(values[DENSE_SIZE:], 0.13)
 
 
 @pytest.mark.parametrize(
-    ("group", "is_bf16"),
+    ("group", "later_options", "is_bf16"),
     [
-        (GroupSpec("sparse_adam", {}), True),
-        (GroupSpec("sgd", {"momentum": 0.9}), True),
-        (GroupSpec("adagrad", {}), False),
+        (GroupSpec("sparse_adam", {}), None, True),
+        (GroupSpec("sgd", {"momentum": 0.9}), None, True),
+        (GroupSpec("sgd", {}), {"momentum": 0.9}, True),
+        (GroupSpec("adagrad", {}), None, False),
     ],
 )
-def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, is_bf16):
-    context = create_context(width=100, dense_row_count=DENSE_ROW_COUNT, table_group=group)
-    gradient = draw_gradient(np.random.default_rng(0), 100, cold_count=500)
-    batches = GradientEncoder(context, [0]).encode_gradient(gradient, 0, mark_no_rows).critical
-    values = np.stack([flatten_chunks(context, batches), flatten_gradient(gradient)])
-    dense, rows = np.split(values, [64 * DENSE_ROW_COUNT], axis=1)
+def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, later_options, is_bf16):
+    ids = np.arange(500)
+    description = Description(msgspec.msgpack.encode([later_options]) if later_options else b"")
+    values = draw_values(np.random.default_rng(0), 100, ids)
+    received = Sender(100, group=group).round_gradient(0, values, ids, description)
+    dense, rows = np.split(np.stack([received, values]), [DENSE_SIZE], axis=1)
     assert np.abs(dense[0] / dense[1] - 1).max() > 2**-5
     actual_bits, exact_bits = rows.astype(np.float32).view(np.uint32)
     is_bf16_neighbor = np.isin(actual_bits - (exact_bits & 0xFFFF0000), (0, 0x10000))
@@ -139,35 +141,16 @@ def test_only_the_rows_of_a_table_with_momentum_are_bf16(group, is_bf16):
 
 
 def test_rounding_to_bf16_is_unbiased():
-    context = create_context(width=64, table_group=GroupSpec("sparse_adam", {}))
-    rows = np.full((ROW_COUNT, 64), 1.003, np.float32)
-    gradient = Gradient(np.arange(0), rows[:0], {"table": (np.arange(ROW_COUNT), rows)})
-    batches = GradientEncoder(context, [0]).encode_gradient(gradient, 0, mark_no_rows).critical
-    _, _, values = decode_chunks(context, concatenate_chunks(batches))
-    np.testing.assert_allclose(values.mean(axis=0, dtype=np.float64), 1.003, atol=1e-4)
+    sender = Sender(64, group=GroupSpec("sparse_adam", {}))
+    values = np.full(DENSE_SIZE + 64 * ROW_COUNT, 1.003)
+    rows = sender.round_gradient(0, values, np.arange(ROW_COUNT))[DENSE_SIZE:].reshape(-1, 64)
+    np.testing.assert_allclose(rows.mean(axis=0), 1.003, atol=1e-4)
 
 
-@pytest.mark.parametrize("is_forwarded_alone", [False, True])
-@pytest.mark.parametrize("slice_size", [7, gradient_encoder.SLICE_ROW_COUNT])
-def test_errors_of_late_dense_gradients_do_not_accumulate(
-    is_forwarded_alone, slice_size, monkeypatch
-):
-    """A relay forwards a late gradient by itself, and an aggregator with the open step's."""
-    monkeypatch.setattr(gradient_encoder, "SLICE_ROW_COUNT", slice_size)
-    context, generator = create_context(dense_row_count=DENSE_ROW_COUNT), np.random.default_rng(0)
-    punctual, late, hop = (GradientEncoder(context, [0]) for _ in range(3))
-    hop.encode_sum(StepSum(context, 0, "aggregator").blocks, 0)
-    error = 0
+def test_errors_of_late_dense_gradients_do_not_accumulate():
+    hop, generator, error = Sender(), np.random.default_rng(0), 0
     for step in range(1, 100):
-        total = StepSum(context, step, "aggregator")
-        late_total = StepSum(context, step - 1, "aggregator") if is_forwarded_alone else total
-        for worker, origin, target in (late, step - 1, late_total), (punctual, step, total):
-            gradient = draw_gradient(generator, 8)
-            (chunks,) = worker.encode_gradient(gradient, origin, mark_no_rows).critical
-            target.add_batch(chunks)
-            error -= 1.1 * flatten_chunks(context, [chunks])
-        for target in {total, late_total}:
-            target.blocks.values[: target.blocks.count] *= 1.1
-        batches = hop.encode_sum(late_total.blocks) if is_forwarded_alone else []
-        error += flatten_chunks(context, batches + hop.encode_sum(total.blocks, step))
-    assert abs(error[: 64 * DENSE_ROW_COUNT]).max() < 0.126  # About 1 without feedback.
+        for origin_step in step - 1, step:
+            values = draw_values(generator)
+            error += hop.round_gradient(origin_step, values, is_late=origin_step < step) - values
+    assert abs(error[:DENSE_SIZE]).max() < 0.126  # About 1 without feedback.

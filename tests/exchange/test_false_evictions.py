@@ -3,6 +3,7 @@
 import pytest
 
 from ltps.exchange.relay import RelayNode
+from ltps.exchange.wire.messages import HopState
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, Simulation, create_config
 
@@ -39,16 +40,23 @@ def create_simulation(has_aggregation):
 
 @pytest.mark.parametrize("has_aggregation", [False, True])
 def test_removal_that_reaches_the_relay_after_later_versions(monkeypatch, has_aggregation):
-    """Versions are chunks, which overtake a message that needs retransmissions."""
-    simulation, remove_member = create_simulation(has_aggregation), RelayNode._remove_member
+    """Versions are payloads, which overtake a message that needs retransmissions."""
+    simulation, handle_message = create_simulation(has_aggregation), RelayNode.handle_message
     simulation.run_until_version(3)
     [process] = [slot.process for slot in simulation.cluster.select_slots("relay:0")]
 
-    def remove_later(relay, peer_id):
-        process.call_later(0.5, lambda now: remove_member(relay, peer_id))
+    removals = []
 
-    monkeypatch.setattr(RelayNode, "_remove_member", remove_later)
+    def handle_removal_later(relay, source, message, now):
+        if isinstance(message, HopState) and message.evicted_ids:
+            removals.append(message)
+            process.call_later(0.5, lambda now: handle_message(relay, source, message, now))
+        else:
+            handle_message(relay, source, message, now)
+
+    monkeypatch.setattr(RelayNode, "handle_message", handle_removal_later)
     run_with_false_eviction(simulation)
+    assert removals
 
 
 @pytest.mark.parametrize("has_aggregation", [False, True])

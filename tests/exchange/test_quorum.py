@@ -78,9 +78,9 @@ def is_randomly_late(worker_index, step):
     return random.Random(f"{worker_index} {step}").random() < 0.02
 
 
-def list_shard_steps(result):
+def list_shard_steps(result, hop="shard"):
     records = result.get_records("step_closed")
-    return [record for record in records if (record["hop"], record["shard"]) == ("shard", 0)]
+    return [record for record in records if (record["hop"], record["shard"]) == (hop, 0)]
 
 
 def compute_step_ms(result):
@@ -104,7 +104,7 @@ def test_hops_wait_once_the_budget_is_spent(monkeypatch, topology):
     """Two workers of one host are within the loss limit, but over the budget."""
     result = run_job(monkeypatch, lambda index, step: index // 2 == step % 12, TOPOLOGIES[topology])
     assert result.violations == []
-    sites = [record["sites"][0] for record in list_shard_steps(result)]
+    sites = [record["sites"][0] for record in list_shard_steps(result, "aggregator")]
     late_fraction = statistics.fmean(site["omitted_worker_fraction"] for site in sites)
     assert 0.5 * BUDGET_FRACTION < late_fraction <= BUDGET_FRACTION
 
@@ -192,7 +192,8 @@ def test_no_worker_is_omitted_from_a_model_that_needs_complete_steps(
         needs_complete_steps=True,
     )
     assert result.violations == []
-    assert [item["sites"][0]["missing"] for item in list_shard_steps(result)] == [0] * STEP_COUNT
+    fractions = [item["end_to_end_missing_fraction"] for item in list_shard_steps(result)]
+    assert fractions == [0] * STEP_COUNT
 
 
 def test_complete_step_that_misses_the_deadline_names_its_late_worker(monkeypatch):
@@ -201,10 +202,10 @@ def test_complete_step_that_misses_the_deadline_names_its_late_worker(monkeypatc
     )
     assert result.violations == []
     assert result.verification.exit_code == 3
-    delays = {
-        (item["step"], *item["absent_senders"]) for item in result.get_records("step_delayed")
-    }
-    assert delays == {(30, "worker:5")}
+    for item in (delays := result.get_records("step_delayed")):
+        expected = "worker:5" if item["hop"] == "aggregator" else item["node"]
+        assert (item["step"], item["absent_senders"]) == (30, [expected])
+    assert {item["hop"] for item in delays} == {"aggregator", "shard"}
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
@@ -217,20 +218,14 @@ def test_complete_steps_meet_the_deadline_at_10_percent_loss(monkeypatch, topolo
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
 
 
-@pytest.mark.parametrize("needs_complete_steps", [False, True])
-def test_lost_private_rows_are_awaited_only_for_complete_steps(monkeypatch, needs_complete_steps):
+def test_lost_private_rows_are_awaited_for_complete_steps(monkeypatch):
     settings = {"sync.step_deadline_ms": None, "transport.error_correction": False}
     result = run_job(
-        monkeypatch,
-        lambda *_: False,
-        0,
-        settings,
-        drop=0.02,
-        needs_complete_steps=needs_complete_steps,
+        monkeypatch, lambda *_: False, 0, settings, drop=0.02, needs_complete_steps=True
     )
     assert result.violations == []
-    missing_count = sum(item["sites"][0]["missing"] for item in list_shard_steps(result))
-    assert (missing_count == 0) == needs_complete_steps
+    sites = [item["sites"][0] for item in result.get_records("step_closed")]
+    assert sum(site["lost"] for site in sites) > 0 == sum(site["missing"] for site in sites)
 
 
 def test_checkpoints_and_handovers_keep_the_weight_of_every_batch(monkeypatch):

@@ -2,20 +2,15 @@
 
 import textwrap
 
+import msgspec
 import numpy as np
 import pytest
 import torch
-from ltps.exchange.push.gradient_encoder import GradientEncoder
-from ltps.exchange.push.step_sum import StepSum
-from ltps.exchange.shard_update import Update, apply_update
-from ltps.exchange.wire.chunks import Stage
 
-from ltps.exchange.owner.clipping import ClippingHistory
-from ltps.exchange.wire.messages import EndMarker
-from ltps.exchange.worker.gradient import Gradient
+from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
 from ltps.tensors.model import GroupSpec
-from ltps.tensors.shard_state import ShardState
-from tests.exchange.support import create_context
+from tests.exchange.scripted_server import DEADLINE_S, ROW_COUNT, ScriptedServer
+from tests.exchange.support import TABLE_SEGMENT
 from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE
 
@@ -246,21 +241,36 @@ def test_split_step_with_an_infinite_weight_gradient_applies_no_row(jobs):
     assert is_trained.tolist() == [step != 8 for step in range(16)]
 
 
-@pytest.mark.parametrize(("value", "expected"), [(4, 0.4), (2**20, 1)])
-def test_lost_chunk_of_a_clipped_step_stays_clipped_in_an_unclipped_step(value, expected):
-    context, history = create_context(dense_row_count=2), ClippingHistory()
-    history.record_step(0.1, staleness_bound=4, norm_limit=(1.0, 2.0))
-    encoder, total = GradientEncoder(context, [0], lambda: None), StepSum(context, 1, "shard")
-    for step in range(2):
-        gradient = Gradient(np.array([step]), value * np.eye(1, 64, dtype=np.float32), {})
-        total.add_batch(encoder.encode_gradient(gradient, step, None).critical[0])
-    blocks = history.clip_carried_chunks(context, total, 1).blocks
-    assert blocks.values[:2, 0] == pytest.approx([expected, value], rel=1e-4)
+@pytest.mark.parametrize("value", [4, 2**20])
+def test_lost_chunk_of_a_clipped_step_stays_clipped_in_an_unclipped_step(value):
+    server, max_norm = ScriptedServer([1], loss_limit=0.5), 100.0
+    options = {"value": value, "norm_limit": (max_norm, 2.0)}
+    server.push_step(server.clients, 1, [SHARED, PRIVATE], **options | {"value": 0})
+    server.push_step(server.clients, 1, [FIRST_TILE], lost_count=10, **options)
+    server.advance_clock(2 * DEADLINE_S)
+    is_late = server.read_values(FIRST_TILE) == 0
+    clipped_value = max_norm / (64 * (ROW_COUNT - is_late.sum())) ** 0.5
+    server.push_step(server.clients, 1, [FIRST_TILE], **options)
+    server.push_step(server.clients, 2, value=10)
+    assert 0 < is_late.sum() < ROW_COUNT / 2
+    assert server.read_values(FIRST_TILE) == pytest.approx([10 + clipped_value] * ROW_COUNT)
 
 
-def test_table_that_only_a_private_stage_trains_counts_that_step():
-    options = {"lr": 1.0, "lr_decay": 1.0}
-    state = ShardState(create_context(table_group=GroupSpec("adagrad", options)).layout, 0)
-    rows = {1: (np.array([3]), np.ones((1, 8), np.float32))}
-    apply_update(state, rows, Update(EndMarker(0, 0, stage=Stage.PRIVATE), [options]))
-    assert state.read_rows(1, np.array([3])) == pytest.approx(-1)
+def test_late_gradient_of_a_clipped_step_stays_within_the_norm():
+    server, options = ScriptedServer([1, 1], loss_limit=0.5), {"norm_limit": (1.0, 2.0)}
+    server.push_step(server.clients[:1], 1, value=0, **options)
+    server.advance_clock(2 * DEADLINE_S)
+    server.push_step(server.clients[1:], 1, [SHARED, PRIVATE], value=0, **options)
+    server.push_step(server.clients[1:], 1, [FIRST_TILE], value=2**20, **options)
+    server.push_step(server.clients, 2, value=0)
+    norm = 8 * np.linalg.norm(server.read_values(FIRST_TILE))  # A row has 64 values.
+    assert norm == pytest.approx(2, rel=1e-4)  # The learning rate.
+
+
+def test_table_that_only_the_private_bucket_trains_counts_that_step():
+    server = ScriptedServer([1], group=GroupSpec("adagrad", {"lr": 1.0, "lr_decay": 1.0}))
+    (worker,) = server.clients
+    header = server.create_header(worker, 1, SHARED, segments=(TABLE_SEGMENT,))
+    server.deliver_payload(worker, msgspec.structs.replace(header, keys=None), b"")
+    server.push_step(server.clients, 1, [FIRST_TILE, PRIVATE])
+    assert server.read_values(PRIVATE) == pytest.approx([-1 / 2] * ROW_COUNT)  # Its second step.

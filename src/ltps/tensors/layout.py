@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 DENSE_SEGMENT = 0
 DENSE_WIDTH = 64
 MAX_BLOCK_WIDTH = 64
+ANY_ID = -1
 MIN_MOVABLE_WIDTH = 16
 """A narrower row is not worth the 19 to 32 bytes of index that its moves would need."""
 
@@ -87,6 +88,8 @@ class Layout:
         shapes = [("(dense)", row_count, DENSE_WIDTH, False)]
         shapes += [(item.name, item.shape[0], item.shape[1], bool(item.dynamic)) for item in tables]
         self.segments = [Segment(*fields) for fields in shapes]
+        self.row_counts = np.array([ANY_ID if item[3] else item[1] for item in shapes], np.int64)
+        """By segment; ANY_ID for a dynamic table."""
         self.table_segments = {table.name: index for index, table in enumerate(tables, 1)}
         self.movable_segments = [
             index for index, table in enumerate(tables, 1) if home_count > 1 and _is_movable(table)

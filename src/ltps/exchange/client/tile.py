@@ -42,6 +42,7 @@ class Tile:
         if header.version <= (previous := part.version):
             return False
         if header.base_version is None:
+            self.plan.check_values(part.positions, values)
             part.version, part.values, part.is_whole = header.version, values, True
             part.differences = {
                 key: item for key, item in part.differences.items() if key >= part.version

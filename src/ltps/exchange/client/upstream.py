@@ -177,8 +177,12 @@ class Upstream:
             positions = payloads.select_positions(fetch.positions, reply.selection)
             if reply.encodings is not None:
                 values = plan.encoded_rows.store_rows(positions, reply.encodings, values)
+            plan.check_values(positions, values)
             plan.store_values(positions, values)
-            if reply.private_marks:
+            is_final = reply.stage == Stage.FINAL and not reply.is_redirect
+            if is_final and reply.selection is not None and not plan.has_values(fetch.positions):
+                raise ValueError(f"request {reply.number} of step {plan.step} lacks a row")
+            if reply.private_marks is not None:
                 marks = payloads.decode_mask(reply.private_marks, len(fetch.positions))
                 plan.is_private[fetch.positions] = marks
             if reply.stage == Stage.FINAL and (

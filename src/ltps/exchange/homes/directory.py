@@ -65,7 +65,7 @@ class Directory:
     def _apply_announcement(self, source: PeerId, message: MovesAnnounced) -> None:
         layout, step = self._layout, message.step
         (segments, ids), homes = (
-            message.keys.decode_arrays(),
+            message.keys.decode_arrays(layout),
             np.frombuffer(message.homes, np.uint8),
         )
         slots = layout.compute_slots(segments, ids)

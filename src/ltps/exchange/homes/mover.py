@@ -217,10 +217,10 @@ class RowMover:
     # Late gradients
 
     def add_late_rows(self, source: PeerId, message: LateRowsForwarded) -> None:
-        arrival, widths = self._arrivals[message.move_step, source], self._context.topology.widths
+        arrival, topology = self._arrivals[message.move_step, source], self._context.topology
         arrival.forwarded_step = max(arrival.forwarded_step, message.forwarded_step)
         self._late_parts += [
-            LatePart.from_message(rows, message.move_step, widths) for rows in message.parts
+            LatePart.from_message(rows, message.move_step, topology) for rows in message.parts
         ]
 
     def get_awaited_step(self, stop_step: int) -> int:

@@ -6,6 +6,7 @@ import numpy as np
 
 from ltps.exchange.homes.messages import LateRows
 from ltps.exchange.plans.plan import Mask, Plan, Rows
+from ltps.exchange.topology import Topology
 from ltps.exchange.wire.payloads import Keys, RowsSent
 from ltps.link.interfaces import PeerId
 from ltps.tensors.id_probe import ABSENT
@@ -24,9 +25,11 @@ class LatePart:
     is_selected: Mask | None = None
 
     @classmethod
-    def from_message(cls, rows: LateRows, move_step: int, widths: Ids) -> "LatePart":
-        positions = (plan := Plan(widths)).insert_rows(*rows.keys.decode_arrays())
+    def from_message(cls, rows: LateRows, move_step: int, topology: Topology) -> "LatePart":
+        plan = Plan(topology.widths)
+        positions = plan.insert_rows(*rows.keys.decode_arrays(topology.layout))
         values = np.frombuffer(rows.values, np.float32).copy()
+        plan.check_values(positions, values)
         return cls(rows.origin_step, move_step, plan, positions, values)
 
     def add_to(self, rows: Rows, scale: float = 1.0) -> None:

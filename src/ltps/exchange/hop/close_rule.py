@@ -7,7 +7,7 @@ from ltps.exchange.context import Context
 from ltps.exchange.hop.inbox import Gathering, Inbox, StepInbox
 from ltps.exchange.hop.lateness import LatenessBudget
 from ltps.exchange.hop.loss_limit import RELAY_ABSENCE_LIMIT, LossLimit, SiteStatus
-from ltps.exchange.hop.roster import Client, Roster, list_worker_names
+from ltps.exchange.hop.roster import Client, Roster, list_worker_indices, list_worker_names
 from ltps.exchange.hop.step_log import StepLog
 from ltps.exchange.hop.step_timer import StepTimer
 from ltps.exchange.wire.payloads import PRIVATE, Level
@@ -33,6 +33,8 @@ class CloseRule:
         self.timer = StepTimer(context.config, has_moved=context.routing_number > 0)
         self._private_expiry: tuple[int, float] = -1, math.inf
         """The last step whose critical buckets have closed, and its private bucket's timer."""
+        self.dense_version = 0
+        """Of a forwarder."""
         self._budgets: dict[str, LatenessBudget] = defaultdict(lambda: LatenessBudget(sync))
         self._quorum_times: dict[tuple[int, str], float] = {}
         """By step and site."""
@@ -49,7 +51,11 @@ class CloseRule:
             return -math.inf
         if gathering.bucket == PRIVATE:
             return private_time if gathering.step == step else math.inf
-        return self.timer.expiry_time
+        inbox = gathering.inbox
+        if inbox.step < self.dense_version and not inbox.is_overtaken:
+            tiles = self._context.topology.tiles
+            inbox.is_overtaken = not all(inbox.gatherings[bucket].is_closed for bucket in tiles)
+        return -math.inf if inbox.is_overtaken else self.timer.expiry_time
 
     def try_close(self, gathering: Gathering, now: float) -> float | None:
         """Close `gathering` and return None, or else return when to try again without input."""
@@ -96,7 +102,7 @@ class CloseRule:
         awaited = [item for item in earlier if item.outstanding and item.step <= last_step]
         for status in self.limit.measure_sites(awaited[0]) if awaited and is_overdue else ():
             if status.absent_workers or status.lost_count:
-                names = list_worker_names(status.absent_workers)
+                names = status.list_sender_names(status.absent_workers)
                 cause: DelayCause = "computing_workers" if names else "loss"
                 self._log.log_delay(gathering.step, status.site, 0.0, cause, names)
         return bool(awaited)
@@ -173,12 +179,12 @@ class CloseRule:
         late_workers = absent_workers & ~inbox.omitted_workers
         if not late_workers or (self._hop == "shard" and not status.silent_clients):
             return now
-        budget, names = self._budgets[status.site], list_worker_names(late_workers)
-        if indebted_names := budget.list_indebted_senders(names):
-            return self._delay_close(gathering, status, now, indebted_names)
+        budget, indices = self._budgets[status.site], list_worker_indices(late_workers)
+        if indebted_workers := sum(1 << index for index in budget.list_indebted_senders(indices)):
+            return self._delay_close(gathering, status, now, indebted_workers)
         omitted_workers = absent_workers | inbox.omitted_workers & status.due_workers
         fraction = omitted_workers.bit_count() / status.due_workers.bit_count()
-        is_covered = fraction <= self._sync.loss_limit and budget.covers(fraction, names)
+        is_covered = fraction <= self._sync.loss_limit and budget.covers(fraction, indices)
         if is_covered and gathering.bucket != PRIVATE:
             quorum_time = self._quorum_times.setdefault((inbox.step, status.site), now)
             if status.silent_clients:  # The relays of late workers have had their own grace.
@@ -190,17 +196,15 @@ class CloseRule:
         return GRACE_FRACTION * min(self.timer.timeout_s, 1.0)
 
     def _delay_close(
-        self, gathering: Gathering, status: SiteStatus, now: float, names: list[str] | None = None
+        self, gathering: Gathering, status: SiteStatus, now: float, indebted_workers: int = 0
     ) -> float:
         """Further chunks may end the delay, but are no input, so this returns a time to poll."""
         if now < self._get_expiry_time(gathering):
             return math.inf
         cause: DelayCause = "absent_senders" if status.missing_workers else "loss"
-        if names:
+        if indebted_workers:
             cause = "computing_workers"
-        elif self._hop == "shard" and status.silent_clients:
-            names = [client.peer.name for client in status.silent_clients]
-        names = names or list_worker_names(status.missing_workers)
+        names = status.list_sender_names(indebted_workers or status.missing_workers)
         self._log.log_delay(gathering.step, status.site, status.missing_fraction, cause, names)
         return now + self._get_grace()
 
@@ -208,12 +212,10 @@ class CloseRule:
         timer, due_workers = self.timer, self._roster.get_due_workers(inbox.step)
         is_in_time = now < timer.expiry_time
         for site, mask in self.limit.site_masks.items():
-            names, due_count = (
-                list_worker_names(inbox.omitted_workers & mask),
-                max((due_workers & mask).bit_count(), 1),
-            )
-            if due_workers & mask:
-                self._budgets[site].record_step(len(names) / due_count, names)
+            if not (due_count := (due_workers & mask).bit_count()):
+                continue
+            indices = list_worker_indices(inbox.omitted_workers & mask)
+            self._budgets[site].record_step(len(indices) / due_count, indices)
             if names := list_worker_names(inbox.quorum_omissions & mask):
                 self._log.record_quorum(inbox.step, site, len(names) / due_count, names)
         self._quorum_times = {}

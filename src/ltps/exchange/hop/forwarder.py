@@ -259,12 +259,14 @@ class Forwarder(Hop):
             super().handle_payload(source, tag, header, values, payload, counts, now)
 
     def _begin_version(self, version: int) -> None:
+        self._rule.dense_version = version
         self._follow_roster()
         if version >= self._open_step and self.roster.get_due_clients(version):
             self._inbox.open_step(version)  # Its timer needs no message.
         for step, inbox in self._inbox.steps.items():
-            if step < version and PRIVATE in inbox.gatherings:
-                self._inbox.changed[inbox.gatherings[PRIVATE]] = None
+            if step < version and inbox.open_count:
+                gatherings = inbox.gatherings.values()
+                self._inbox.changed |= {item: None for item in gatherings if not item.is_closed}
         for plan in self._plans.values():
             if plan.step < version:
                 self._discard_values(plan)

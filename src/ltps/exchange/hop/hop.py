@@ -125,7 +125,7 @@ class Hop(abc.ABC):
                 self._rule.timer.record_message(now)
         elif isinstance(header, Request):
             plan = self._plans[header.step]
-            positions = plan.insert_rows(*header.keys.decode_arrays())
+            positions = plan.insert_rows(*header.keys.decode_arrays(self._context.layout))
             plan.requests[source, header.number] = positions
             if len(positions):
                 plan.reads.append(Read(source, header.number, positions, header.is_prefetch))

@@ -135,6 +135,8 @@ class StepInbox:
         self.open_critical_count = len(buckets) - (PRIVATE in buckets)
         self.is_flush = False
         self.is_urgent = False
+        self.is_overtaken = False
+        """The owners have closed a tile without this hop, which thus has no time left to wait."""
         self.omitted_workers = 0
         """Those without which a bucket has closed."""
         self.quorum_omissions = 0
@@ -212,15 +214,14 @@ class Inbox:
             positions = np.concatenate([NO_POSITIONS, *parts])
         positions = payloads.select_positions(positions, header.selection)
         if header.keys:
-            positions = np.concatenate([positions, plan.insert_rows(*header.keys.decode_arrays())])
+            if header.bucket in self._tile_plans:
+                raise ValueError(f"{client.peer.name} sent table rows for tile {header.bucket}")
+            keys = header.keys.decode_arrays(self._context.layout)
+            positions = np.concatenate([positions, plan.insert_rows(*keys)])
         row_sizes = None
         if header.encodings is not None:
             values, row_sizes = decode_rows(plan, positions, header.encodings, values)
-        if (count := plan.count_values(positions)) != len(values):
-            raise ValueError(
-                f"{client.peer.name} sent {len(values)} values for bucket {header.bucket} of step "
-                f"{header.step}, but its rows have {count}"
-            )
+        plan.check_values(positions, values)
         return Part(
             client, header, plan, positions, values, chunk_count, lost * chunk_count, row_sizes
         )

@@ -41,29 +41,29 @@ class LatenessBudget:
         self._balance = 0.0
         self._max_debt = max(SENDER_BURST_COUNT, sync.staleness_bound)
         """Steps whose timer has expired may omit one slow batch up to the staleness bound."""
-        self._debts: dict[str, float] = {}
-        """By sender: its recent omissions, less the budget of the steps since."""
+        self._debts: dict[int, float] = {}
+        """By worker index: its recent omissions, less the budget of the steps since."""
 
-    def covers(self, late_fraction: float, late_names: list[str]) -> bool:
-        debts = (self._debts.get(name, 0) + 1 for name in late_names)
+    def covers(self, late_fraction: float, late_indices: list[int]) -> bool:
+        debts = (self._debts.get(index, 0) + 1 for index in late_indices)
         return late_fraction < self._balance and max(debts, default=0) <= SENDER_BURST_COUNT
 
-    def list_indebted_senders(self, names: list[str]) -> list[str]:
+    def list_indebted_senders(self, indices: list[int]) -> list[int]:
         """Return those whose own budget does not cover another omission, even by the timer."""
-        return [name for name in names if self._debts.get(name, 0) + 1 > self._max_debt]
+        return [index for index in indices if self._debts.get(index, 0) + 1 > self._max_debt]
 
     def compute_grace(self, late_fraction: float, step_s: float) -> float:
         """Return the seconds between the quorum and a close without the covered `late_fraction`."""
         scarcity = WINDOW_STEP_COUNT * self._refill / (self._balance - late_fraction)
         return max(GRACE_FRACTION * step_s, MIN_GRACE_S) * scarcity
 
-    def record_step(self, late_fraction: float, late_names: list[str]) -> None:
+    def record_step(self, late_fraction: float, late_indices: list[int]) -> None:
         balance = max(self._balance - late_fraction, 0) + self._refill
         self._balance = min(balance, WINDOW_STEP_COUNT * self._refill)
         debts, refill = self._debts, self._sender_refill
-        for name in late_names:
-            debts[name] = min(debts.get(name, 0) + 1, self._max_debt)
-        self._debts = {name: debt - refill for name, debt in debts.items() if debt > refill}
+        for index in late_indices:
+            debts[index] = min(debts.get(index, 0) + 1, self._max_debt)
+        self._debts = {index: debt - refill for index, debt in debts.items() if debt > refill}
 
 
 def compute_absence_limit(loss_limit: float, unread_count: int, partition_count: int) -> float:

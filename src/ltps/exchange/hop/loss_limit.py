@@ -31,8 +31,8 @@ class SiteStatus:
     """Those whose gradient has yet to arrive."""
     exited_workers: int = 0
     """Those whose gradient will never arrive, although they are not evicted. They count as due."""
-    silent_clients: list[Client] = field(default_factory=list)
-    """Those of which nothing can be summed."""
+    silent_clients: dict[Client, int] = field(default_factory=dict)
+    """Those of which nothing can be summed, with their due workers."""
     partials: list[Part] = field(default_factory=list)
     chunk_count: int = 0
     """Of the other clients' messages."""
@@ -59,6 +59,15 @@ class SiteStatus:
         """A worker counts by its share of the site, and a lost chunk by its share of the rest."""
         lost_fraction = self.lost_count / max(self.chunk_count, 1)
         return self.absent_fraction + (1 - self.absent_fraction) * lost_fraction
+
+    def list_sender_names(self, workers: int) -> list[str]:
+        """A silent client stands for its workers, since this hop cannot tell which one is late."""
+        names = []
+        for client, mask in self.silent_clients.items():
+            if mask & workers:
+                names.append(client.peer.name)
+                workers &= ~mask
+        return names + list_worker_names(workers)
 
 
 class LossLimit:
@@ -128,7 +137,7 @@ class LossLimit:
                 status.chunk_count += chunk_count
                 status.lost_count += lost_count
                 if is_silent and not part:
-                    status.silent_clients.append(client)
+                    status.silent_clients[client] = workers
                 elif is_silent and part and site == sites[0]:
                     status.partials.append(part)
         return list(statuses.values())

@@ -126,5 +126,9 @@ def create_site_masks(partition_sites: list[str]) -> dict[str, int]:
     return dict(masks)
 
 
+def list_worker_indices(mask: int) -> list[int]:
+    return [index for index in range(mask.bit_length()) if mask >> index & 1]
+
+
 def list_worker_names(mask: int) -> list[str]:
-    return [f"worker:{index}" for index in range(mask.bit_length()) if mask >> index & 1]
+    return [f"worker:{index}" for index in list_worker_indices(mask)]

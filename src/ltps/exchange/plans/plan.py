@@ -104,6 +104,11 @@ class Plan(IdIndex):
     def count_values(self, positions: Ids) -> int:
         return _count_values(self.offsets, positions)
 
+    def check_values(self, positions: Ids, packed: Values) -> None:
+        """Call this for values from another process, since the kernels check no bounds."""
+        if (count := self.count_values(positions)) != len(packed):
+            raise ValueError(f"{len(positions)} rows have {count} values, but got {len(packed)}")
+
     def split_segments(self, positions: Ids) -> Iterator[tuple[int, Ids]]:
         """Yield each segment that has one of `positions`, in order, with its positions."""
         return split_by_label(positions, self.groups[positions])

@@ -94,6 +94,9 @@ class StepPlan(Plan):
                 fetch.positions, fetch.is_cancelled = NO_POSITIONS, True
         return np.concatenate(parts)
 
+    def has_values(self, positions: Ids) -> bool:
+        return bool(self.revisions[positions].all())
+
     def discard_values(self) -> None:
         """Free the values. A later read requests its rows again."""
         self.rows, self.stored_value_count = Rows(self._proxy), 0

@@ -1,16 +1,19 @@
 """The payloads of a step: a 32-bit header size, a MessagePack header, and aligned fp32 values.
 
 Ids travel once, in a `Request`. A reply or a gradient then has a bitmap over that request's rows.
+A payload that disagrees with its header or with the model raises ValueError.
 """
 
 import enum
+from typing import Annotated
 
 import msgspec
 import numpy as np
+from numba import njit
 
 from ltps.exchange.plans.plan import Mask
 from ltps.flow.interfaces import PartialPayload, Payload
-from ltps.tensors.layout import Ids, Values
+from ltps.tensors.layout import ANY_ID, DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.row_moves import TableRows
 
 SHARED, PRIVATE, FIRST_TILE = range(3)
@@ -18,6 +21,8 @@ SHARED, PRIVATE, FIRST_TILE = range(3)
 
 _ALIGNMENT = 16
 _SIZE_BYTES = 4
+
+Index = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class Level(enum.IntEnum):
@@ -46,7 +51,7 @@ class Struct(msgspec.Struct, frozen=True, array_like=True):
 class Keys(Struct, frozen=True):
     """Each array has the narrowest integer type that holds it."""
 
-    count: int
+    count: Index
     segments: bytes
     ids: bytes
 
@@ -54,8 +59,23 @@ class Keys(Struct, frozen=True):
     def from_arrays(cls, segments: Ids, ids: Ids) -> "Keys":
         return cls(len(ids), _encode_integers(segments), _encode_integers(ids))
 
-    def decode_arrays(self) -> tuple[Ids, Ids]:
-        return _decode_integers(self.segments, self.count), _decode_integers(self.ids, self.count)
+    def decode_arrays(self, layout: Layout) -> tuple[Ids, Ids]:
+        """Return segments and ids. Kernels index by them, so each must be a row of a table."""
+        segments, ids = (_decode_integers(data, self.count) for data in (self.segments, self.ids))
+        if (index := _find_invalid_key(segments, ids, layout.row_counts)) >= 0:
+            raise ValueError(f"segment {segments[index]} is no table with a row {ids[index]}")
+        return segments, ids
+
+
+@njit("i8(i8[::1], i8[::1], i8[::1])", cache=True, nogil=True)
+def _find_invalid_key(segments: Ids, ids: Ids, row_counts: Ids) -> int:
+    for index in range(len(ids)):
+        segment = segments[index]
+        if segment <= DENSE_SEGMENT or segment >= len(row_counts):
+            return index
+        if row_counts[segment] != ANY_ID and (ids[index] < 0 or ids[index] >= row_counts[segment]):
+            return index
+    return -1
 
 
 def _encode_integers(values: Ids) -> bytes:
@@ -64,7 +84,10 @@ def _encode_integers(values: Ids) -> bytes:
 
 
 def _decode_integers(data: bytes, count: int) -> Ids:
-    return np.frombuffer(data, f"<u{len(data) // count if count else 1}").astype(np.int64)
+    size = len(data) // count if count else 1
+    if size not in (1, 2, 4, 8) or size * count != len(data):
+        raise ValueError(f"{len(data)} bytes are not {count} integers")
+    return np.frombuffer(data, f"<u{size}").astype(np.int64)
 
 
 class Description(Struct, frozen=True):
@@ -89,7 +112,7 @@ class Description(Struct, frozen=True):
 class Provenance(Struct, frozen=True):
     """What a sender's messages for one bucket hold so far."""
 
-    number: int
+    number: Index
     """Of this message. The later ones have what arrived after the sender had closed the bucket."""
     is_last: bool
     contributors: bytes
@@ -101,7 +124,7 @@ class Provenance(Struct, frozen=True):
 class GradientHeader(Struct, frozen=True, tag=0):
     """The values are those of the selected rows of `requests`, and then those of `keys`."""
 
-    step: int
+    step: Index
     bucket: int
     description: Description
     provenance: Provenance
@@ -116,8 +139,8 @@ class GradientHeader(Struct, frozen=True, tag=0):
 class Request(Struct, frozen=True, tag=1):
     """Asks for rows as `step` reads them: with every update of the earlier steps."""
 
-    step: int
-    number: int
+    step: Index
+    number: Index
     is_prefetch: bool
     keys: Keys
 
@@ -125,9 +148,9 @@ class Request(Struct, frozen=True, tag=1):
 class Reply(Struct, frozen=True, tag=2):
     """Adds rows to the request's earlier replies, or corrects them."""
 
-    step: int
-    number: int
-    index: int
+    step: Index
+    number: Index
+    index: Index
     stage: Stage
     selection: bytes | None
     version: int
@@ -151,7 +174,7 @@ class TileValues(Struct, frozen=True, tag=3):
 
 
 class PartialNorm(Struct, frozen=True, tag=4):
-    step: int
+    step: Index
     total: bytes
     """See `clipping.sum_powers`."""
 
@@ -194,7 +217,7 @@ class TableCopy(Struct, frozen=True):
 class RowsSent(Struct, frozen=True, tag=5):
     """One of two copies of the rows that move at `step`. The final one has what has changed."""
 
-    step: int
+    step: Index
     forwarded_step: int | None
     """Set in the final copy: no gradient of an earlier step follows the rows."""
     tables: list[TableCopy]
@@ -246,6 +269,8 @@ def encode_mask(mask: Mask) -> bytes:
 
 
 def decode_mask(data: bytes, count: int) -> Mask:
+    if len(data) != -(-count // 8):
+        raise ValueError(f"a bitmap of {count} rows has {len(data)} bytes")
     return np.unpackbits(np.frombuffer(data, np.uint8), count=count).view(np.bool_)
 
 

@@ -71,6 +71,11 @@ class WorkerExchange:
         self._description: Description | None = None
         """Set while a part of the current step has left."""
         self._needs_complete_steps = False
+        layout, options = context.layout, [group.options for group in context.layout.model.groups]
+        self._split_segments = {
+            item for item in layout.table_segments.values() if can_split_step(layout, item, options)
+        }
+        """The tables that could have private rows in any step so far."""
         self._unsent_private: tuple[int, Rows, Description] | None = None
         self._private_time: float | None = None
         self._last_shard: int | None = None
@@ -196,6 +201,16 @@ class WorkerExchange:
         """Send all tables' finite gradients, ahead of a `push_gradient` that does not clip."""
         self._begin_push(tables, hyperparameters, is_flush, None)
 
+    def _has_unsplittable_rows(self, hyperparameters: Hyperparameters) -> bool:
+        """Return whether a table may have private rows, although it now needs a single update."""
+        if not hyperparameters:
+            return True
+        layout = self.context.layout
+        segments = layout.table_segments.values()
+        splittable = {item for item in segments if can_split_step(layout, item, hyperparameters)}
+        self._split_segments |= splittable
+        return splittable != self._split_segments
+
     def _begin_push(
         self,
         tables: TableGradients,
@@ -210,15 +225,12 @@ class WorkerExchange:
         self._needs_complete_steps |= norm_limit is not None or self.idle_step_count > 0
         if hyperparameters and not can_omit_workers(layout.model, hyperparameters):
             self._needs_complete_steps = True
-        is_splittable = bool(hyperparameters) and all(
-            can_split_step(layout, item, hyperparameters) for item in layout.table_segments.values()
-        )
         description = self._description = Description(
             msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b"",
             tuple(segments),
             norm_limit,
             is_flush,
-            is_flush or norm_limit is not None or not is_splittable,
+            is_flush or norm_limit is not None or self._has_unsplittable_rows(hyperparameters),
             self._needs_complete_steps,
             self.idle_step_count,
         )
