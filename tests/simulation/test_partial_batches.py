@@ -34,7 +34,8 @@ def test_oracle_finds_a_partial_batch(monkeypatch):
         remove_client(self, client, *arguments)
         for gathering in self._inbox.iterate_gatherings():
             if client in gathering.inbox.summed_clients:
-                gathering.inflows.setdefault(client, Inflow(chunk_count=1)).is_settled = True
+                inflow = Inflow(contributors=1 << client.peer.index, chunk_count=1, is_settled=True)
+                gathering.inflows.setdefault(client, inflow)
 
     monkeypatch.setattr(Forwarder, "_remove_client", end_messages)
     monkeypatch.setattr(PartialBatchDetector, "handle_report", lambda *arguments: None)
