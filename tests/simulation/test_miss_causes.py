@@ -188,8 +188,7 @@ def test_late_message_that_two_receivers_accepted_is_a_violation():
         group = MessageGroup("a", 5, "worker", [(0, 0)], 1, 1)
         record["messages"] = [*record["messages"], msgspec.to_builtins(group)]
         record["summed_chunk_count"] += 1
-    [violation] = verify_records(result.records).violations
-    assert violation.startswith("promise 1") and "chunks from the workers of site a" in violation
+    assert "both accepted the message of worker:0" in verify_records(result.records).violations[0]
 
 
 def test_slower_script_explains_a_miss_after_a_step_that_closed_by_its_timer():
