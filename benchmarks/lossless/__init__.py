@@ -1,0 +1,1 @@
+"""Compares ltps with gloo and TorchRec on loopback, without loss."""
