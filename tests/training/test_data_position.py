@@ -65,8 +65,9 @@ def test_finished_workers_change_no_weight_and_are_not_missing(jobs, loop_style)
     job = start_counting_job(jobs, loop_style, [4, 0, 12])
     job.wait_for_exit()
     assert job.load_model()["counts.weight"].ravel().tolist() == [EPOCH_COUNT / 3] * 16
-    closed_steps = job.read_events("step_closed", shard=0)
-    assert [event["missing_fraction"] for event in closed_steps] == [0] * 18
+    for hop in ("aggregator", "shard"):
+        closed_steps = job.read_events("step_closed", hop=hop, shard=0)
+        assert [event["missing_fraction"] for event in closed_steps] == [0] * 18
 
 
 @pytest.mark.parametrize("ending", ["stop_iteration", "break"])
