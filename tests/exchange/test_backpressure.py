@@ -1,10 +1,12 @@
-"""A worker or relay whose uplink cannot carry its gradients, on the simulated clock."""
+"""A worker or relay with a slow uplink, or one that is paused, on the simulated clock."""
 
 import pytest
 
+from ltps.exchange.context import Context
 from ltps.exchange.hop.lateness import BUDGET_FRACTION
+from ltps.exchange.wire.payloads import TileValues
 from ltps.link.endpoint import Endpoint
-from ltps.simulation import Scenario, create_config, run_scenario
+from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.workload import WorkloadOptions
 
 SENDERS = [("worker:1", "worker:1"), ("relay:2", "worker:2")]
@@ -63,3 +65,44 @@ def test_slow_uplink_sets_the_pace_instead_of_queueing_stale_gradients(monkeypat
     }
     assert 0 < len(late_steps) <= 4 + BUDGET_FRACTION * 100
     assert accounts[-1]["discarded"] == 0
+
+
+@pytest.mark.usefixtures("simulated_encoding")
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize(
+    ("target", "has_relays"), [("worker:2", False), ("worker:2", True), ("relay:2", True)]
+)
+def test_paused_client_is_sent_no_more_versions_than_the_staleness_bound(
+    monkeypatch, target, has_relays, has_left
+):
+    settings = {
+        "job.step_count": 100,
+        "cluster.worker_count": 8,
+        "cluster.sites": ["a"],
+        "cluster.shard_count": 1,
+        "cluster.failure_timeout_s": 10,
+        "checkpoint.interval_s": 60,
+        "transport.host_relay": has_relays,
+        "sync.loss_limit": 0.4,
+    }
+    stop_steps = tuple(3 if has_left and index in (2, 3) else 100 for index in range(8))
+    workload = WorkloadOptions(compute_s=0.02, stop_steps=stop_steps, breaks_loop=True)
+    faults = [Fault("pause", target, duration_s=1.5, delay_s=0.3)]
+    simulation = Simulation(
+        Scenario(0, create_config(settings), workload, [], faults, hosts_per_site=4)
+    )
+    assert simulation.scheduler.run_until(lambda: simulation.faults.injected_faults, 10)
+    (slot,), send_payload = simulation.cluster.select_slots(target), Context.send_payload
+    versions, first_version = set(), simulation.highest_version
+
+    def record_version(context, peer_id, level, header, *arguments):
+        if peer_id == slot.process.endpoint.peer_id and isinstance(header, TileValues):
+            versions.add(header.version)
+        send_payload(context, peer_id, level, header, *arguments)
+
+    monkeypatch.setattr(Context, "send_payload", record_version)
+    simulation.scheduler.run_until(lambda: False, 1.4)
+    assert len(versions) <= 4 + 2
+    assert (simulation.highest_version > first_version + 20) == has_left
+    assert simulation.run().violations == []
+    assert max(versions) >= 100

@@ -108,8 +108,11 @@ class Upstream:
         return [connection.peer for connection in self._connections.values()]
 
     def announce_members(self, members: list[Member], empty_stop_step: int) -> None:
-        context = self.context
-        state = ClientState(*context.scope, self._level, context.identity, members, empty_stop_step)
+        context, has_left = self.context, all(item.stop_step is not None for item in members)
+        version = self.dense_version if has_left and self._level == Level.FORWARDER else None
+        state = ClientState(
+            *context.scope, self._level, context.identity, members, empty_stop_step, version
+        )
         if state != self._sent_state:
             self._sent_state = state
             for peer_id in self._connections:
@@ -212,6 +215,8 @@ class Upstream:
             if not self.context.relay:
                 self.last_shard = self.context.topology.get_log_shard(connection.number)
             self._newer_tile_count = len(versions) - versions.count(self.dense_version)
+            if (state := self._sent_state) and state.dense_version is not None:
+                self.announce_members(state.members, state.empty_stop_step)
         return True
 
     def send_gradient(

@@ -15,7 +15,7 @@ from ltps.flow.interfaces import PartialPayload
 from ltps.logs.exchange_events import DelayCause, Hop
 
 GRACE_FRACTION = 0.05
-"""Of the step timeout: the shortest time for which repairs must have stalled."""
+"""Of the step timeout: the shortest wait for stalled repairs, or for a relay's last workers."""
 REPAIR_ROUND_TRIP_COUNT = 4
 PRIVATE_TIMEOUT_FRACTION = 0.5
 """Of the step timeout. The rest of the computation is left for the replies that follow."""
@@ -44,6 +44,13 @@ class CloseRule:
     def continue_rule(self, previous: "CloseRule") -> None:
         """Both can share this state, since all steps of `previous` close before this one's."""
         self.timer, self._budgets = previous.timer, previous._budgets
+
+    def extend_relay_timer(self, gathering: Gathering, now: float) -> None:
+        """Call this for each message. Each late worker of a relay costs one more on the network."""
+        if self._hop == "relay" and gathering.bucket != PRIVATE and not gathering.is_closed:
+            due_count = len(self._roster.get_due_clients(gathering.step))
+            if len(gathering.outstanding) + 1 >= RELAY_ABSENCE_LIMIT * due_count:
+                self.timer.postpone_expiry(now, GRACE_FRACTION)
 
     def _get_expiry_time(self, gathering: Gathering) -> float:
         step, private_time = self._private_expiry

@@ -160,6 +160,8 @@ class Forwarder(Hop):
                 self._context.add_peer(peer)
             client.peer, client.reported_members = peer, state.members
             client.empty_stop_step = state.empty_stop_step
+            client.is_suspended &= state.dense_version == client.dense_version
+            client.dense_version = state.dense_version
             self._select_members(client)
             self._has_roster_changed = True
 
@@ -271,6 +273,14 @@ class Forwarder(Hop):
             if plan.step < version:
                 self._discard_values(plan)
         self._prune_plans(version)
+        self._suspend_lagging_clients(version)
+
+    def _suspend_lagging_clients(self, version: int) -> None:
+        """Bound what is queued for a paused client. The staleness bound does so for a due one."""
+        oldest_version = version - self._context.config.sync.staleness_bound - 1
+        for client in self.roster.clients.values():
+            if client.dense_version is not None and client.dense_version < oldest_version:
+                client.is_suspended, client.gets_values = True, False
 
     def _handle_request(self, plan: StepPlan, client: Client, request: Request, now: float) -> None:
         delay_s = min(MERGE_STEP_FRACTION * self._context.step_s, MAX_MERGE_DELAY_S)

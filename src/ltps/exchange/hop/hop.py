@@ -120,9 +120,12 @@ class Hop(abc.ABC):
             self._follow_roster()
             chunk_count = self._context.count_chunks(payload)
             lost_fraction = counts.lost_count / counts.chunk_count
-            self._inbox.add_message(client, header, values, chunk_count, lost_fraction, now)
+            gathering = self._inbox.add_message(
+                client, header, values, chunk_count, lost_fraction, now
+            )
             if header.step >= self._get_open_step():
                 self._rule.timer.record_message(now)
+            self._rule.extend_relay_timer(gathering, now)
         elif isinstance(header, Request):
             plan = self._plans[header.step]
             positions = plan.insert_rows(*header.keys.decode_arrays(self._context.layout))
@@ -197,7 +200,10 @@ class Hop(abc.ABC):
                 client.sent_state = state
                 self._context.send_message(client.peer.peer_id, state)
             # A new version would let an evicted worker of a relay train on.
-            had_values, client.gets_values = client.gets_values, not evicted_ids
+            had_values, client.gets_values = (
+                client.gets_values,
+                not (evicted_ids or client.is_suspended),
+            )
             for bucket in self._tile_plans if client.gets_values > had_values else ():
                 self._send_current_tile(bucket, client)
 

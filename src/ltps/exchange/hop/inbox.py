@@ -234,7 +234,7 @@ class Inbox:
         chunk_count: int,
         lost_fraction: float,
         now: float,
-    ) -> None:
+    ) -> Gathering:
         inbox = self.open_step(header.step)
         gathering = inbox.gatherings[header.bucket]
         if (inflow := gathering.inflows.get(client)) is None:
@@ -259,6 +259,7 @@ class Inbox:
         self.changed[gathering] = None
         if self.blocked and not gathering.outstanding:
             self.changed, self.blocked = self.changed | self.blocked, {}
+        return gathering
 
     def _accept_part(self, gathering: Gathering, inflow: Inflow, part: Part) -> None:
         description, provenance = part.header.description, part.header.provenance

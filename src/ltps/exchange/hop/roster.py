@@ -30,6 +30,10 @@ class Client:
     sent_state: HopState | None = None
     gets_values: bool = False
     is_removed: bool = False
+    dense_version: int | None = None
+    """See `ClientState`."""
+    is_suspended: bool = False
+    """It gets no further version until it acknowledges one."""
 
 
 class Roster:

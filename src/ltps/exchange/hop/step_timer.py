@@ -51,17 +51,9 @@ class StepTimer:
             self.expiry_time = now + max(self.timeout_s - self.step_s, 0)
         self._has_message = True
 
-    def force_expiry(self, now: float) -> None:
-        self.expiry_time = min(self.expiry_time, now)
-
     def postpone_expiry(self, now: float, timeout_fraction: float) -> None:
         if self._close_time is not None:
             self.expiry_time = max(self.expiry_time, now + timeout_fraction * self.timeout_s)
-
-    def is_overdue(self, now: float) -> bool:
-        """Return whether the open step is the first, or has lasted for two timeouts."""
-        timeout_s = self.timeout_s if self.timeout_s < math.inf else MIN_AUTOMATIC_TIMEOUT_S
-        return self._close_time is None or now > self._close_time + 2 * timeout_s
 
     def record_close(self, now: float, is_undisturbed: bool) -> float | None:
         """Restart the timer. Return the milliseconds since the previous close, if there is one."""

@@ -36,6 +36,8 @@ class ClientState(RoutingMessage, frozen=True):
     members: list[Member]
     empty_stop_step: int
     """The steps below it may close without a gradient."""
+    dense_version: int | None = None
+    """Once all members have left, no step waits for the client, so it acknowledges each version."""
 
 
 class JoinOffer(msgspec.Struct, frozen=True, array_like=True):
