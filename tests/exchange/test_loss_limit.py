@@ -20,7 +20,7 @@ def list_delays(server, hop="aggregator"):
 
 @pytest.mark.parametrize(("relay_count", "is_within_limit"), [(2, False), (7, False), (8, True)])
 def test_absent_relay_counts_by_its_workers(relay_count, is_within_limit):
-    server = ScriptedServer([8] + [8] * (relay_count - 1), loss_limit=0.125)
+    server = ScriptedServer([8] * relay_count, loss_limit=0.125)
     server.push_step(server.clients[1:], 1)
     assert closes_step(server) == is_within_limit
     assert is_within_limit or list_delays(server) == [("absent_senders", ["relay:0"])]
@@ -173,16 +173,19 @@ def test_evicted_worker_counts_against_its_own_site_until_every_server_knows():
     assert closes_step(server)
 
 
+@pytest.mark.parametrize("needs_complete_steps", [False, True])
 @pytest.mark.parametrize(("exited_count", "expected_version"), [(1, 11), (2, 1)])
 def test_exited_workers_count_against_the_limit_but_not_the_staleness_bound(
-    exited_count, expected_version
+    exited_count, expected_version, needs_complete_steps
 ):
     server = ScriptedServer([1] * 4, loss_limit=0.25, staleness_bound=2)
     for worker in server.clients[:exited_count]:
         server.exchange.record_worker_exit(worker.peer_id)
     while server.version < 11 and server.now < 20 * DEADLINE_S:
         version = server.version
-        server.push_step(server.clients[exited_count:], version)
+        server.push_step(
+            server.clients[exited_count:], version, needs_complete_steps=needs_complete_steps
+        )
         while server.version == version and server.now < 20 * DEADLINE_S:
             server.advance_clock(DEADLINE_S / 10)
     assert server.version == expected_version

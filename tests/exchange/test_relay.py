@@ -91,7 +91,7 @@ def test_paused_worker_holds_up_its_host_only_at_the_staleness_bound(jobs):
     job.signal_node("worker:2", signal.SIGSTOP)
 
     delay = job.wait_for_event("step_delayed", cause="computing_workers", hop="relay")
-    closed = job.wait_for_event("step_closed", hop="shard", shard=0, step=delay["step"] - 1)
+    closed = job.wait_for_event("step_closed", hop="aggregator", shard=0, step=delay["step"] - 1)
     assert closed["sites"][0]["absent_senders"] == delay["absent_senders"] == ["worker:2"]
     job.signal_node("worker:2", signal.SIGCONT)
     job.wait_for_exit()
