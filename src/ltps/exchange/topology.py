@@ -44,6 +44,10 @@ class Topology:
                 self._slot_maps[site] = self._shard_numbers[self.layout.default_shards]
         return self._slot_maps[site]
 
+    def has_aggregators(self, site: str) -> bool:
+        """Return False if the workers of `site` send to the rows' default owners."""
+        return bool(self._routing.aggregators.get(site))
+
     def get_log_shard(self, number: int) -> int:
         """Return the server's lowest shard, or else a number that follows all shards."""
         if number < len(self.owners):

@@ -43,6 +43,8 @@ class _Receiver:
     """From the first to the last step in which it was the shard."""
     aggregated_senders: Counter[tuple[str, str]] = field(default_factory=Counter)
     """By sender role and site: those of which it was an aggregator."""
+    divides_site: bool = True
+    """In every step as an aggregator."""
 
     def archive_steps(self, stop_step: float) -> None:
         for step, role in sorted(key for key in self.accepted_senders if key[0] < stop_step):
@@ -148,6 +150,8 @@ class AtMostOnceCheck(PromiseCheck):
         if event.hop == "shard":
             first_step = receiver.shard_steps.start if receiver.shard_steps else event.step - bound
             receiver.shard_steps = range(first_step, event.step + 1)
+        elif event.hop == "aggregator":
+            receiver.divides_site &= event.divides_site
         groups = [group for group in event.messages if group.accepted_chunk_count]
         for group in groups:
             if problem := self._add_group(receiver, group, event):
@@ -228,10 +232,10 @@ class AtMostOnceCheck(PromiseCheck):
         if first[1] == second[1] or -1 in (first[1], second[1]):
             return dict.fromkeys(("worker", "relay", "server"), -1)
         masks: Counter[str] = Counter()
-        sites = {first[0].header.site, second[0].header.site}
-        # The aggregators of a site divide all slots, so its senders need no other site's.
-        if len(sites) > 1 and self.history.get_settings(generation).sync.aggregation:
-            receivers = self._receivers[generation]
+        receivers = self._receivers[generation]
+        # If the aggregators of a site divide all slots, its senders need no other site's.
+        if first[0].header.site != second[0].header.site:
+            sites = {key[0].header.site for key in (first, second) if receivers[key].divides_site}
             for (role, site), mask in receivers[first].aggregated_senders.items():
                 if site in sites:
                     masks[role] |= mask & receivers[second].aggregated_senders[role, site]

@@ -24,7 +24,6 @@ class SyncSettings(msgspec.Struct):
     loss_limit: float
     step_deadline_ms: float | None = None
     prefetch_depth: int = 1
-    aggregation: bool = True
 
 
 class ClusterSettings(msgspec.Struct):

@@ -177,6 +177,8 @@ class StepLog:
         )
         if self._hop == "shard":
             event.local_loss_fraction = round(context.local_loss_fraction, 5)
+        elif self._hop == "aggregator":
+            event.divides_site = context.topology.has_aggregators(context.identity.site)
         expected_count = max(sum(counts.expected for counts in sites), 1)
         event.missing_fraction = round(event.count_missing_chunks() / expected_count, 5)
         if record.arrivals:
