@@ -26,6 +26,8 @@ from ltps.tensors.layout import Layout
 
 _PROBATION_TIMEOUT_COUNT = 4
 """Exceeds the time that it takes to detect a partition around a server that has just joined."""
+_LINGER_TICK_COUNT = 2
+"""The previous routing delivers its last version in this time. Later, clients request it again."""
 _MAX_DIRECT_WORKER_COUNT = 4
 """A larger site keeps aggregators on a slow server, instead of multiplying its link's traffic."""
 
@@ -54,6 +56,8 @@ class PlacementController:
         """When each server joined, or last failed to receive a shard."""
         self._failure_count = 0
         self._retry_time = 0.0
+        self._pending_time = cluster.clock.now
+        """When the next routing was last seen with an owner that had not started."""
         self._eligible: tuple[list[Peer], list[Peer]] = [], []
         self._balanced_inputs: object = None
         """Those for which the current routing needs no change."""
@@ -96,8 +100,14 @@ class PlacementController:
             self._probation_starts |= dict.fromkeys(joined, self._clock.now)
             reasons.append(f"{format_names(peer.name for peer in joined)} joined")
         self._eligible = self._select_eligible(servers)
-        if len(routings) > 1 and self._has_started(routings[-1]):
-            routings = routings[1:]
+        if len(routings) > 1:
+            if not self._has_started(routings[-1]):
+                self._pending_time = self._clock.now
+            elif (
+                self._clock.now - self._pending_time
+                >= _LINGER_TICK_COUNT * self._clock.tick_interval_s
+            ):
+                routings = routings[1:]
         elif (change := self._change) and (routing := self._advance_change(change, is_ending)):
             routings = [*routings, routing]
             reasons += [

@@ -70,7 +70,7 @@ class Context:
         self.generation = assignment.generation
         self.first_step = assignment.first_step
         self.stop_step: float = math.inf
-        """Of a server's routing, once it knows the next one."""
+        """Of the routing, once the next one is known."""
         self.directory = self._create_directory()
         self.flows.set_mtu(assignment.chunk_size + PACKET_OVERHEAD)
         self.is_compact = self.config.transport.encoding == "compact"

@@ -1,8 +1,9 @@
 """Which servers own and aggregate the rows during a range of steps (journal/placement-changes.md).
 
-A routing ends where the next one starts. Its owners apply their last step as a flush, and never
-publish the result: the next routing's owners do. So no gradient crosses two routings, and no client
-can push a step to the wrong servers, however late it learns of the change.
+A routing ends where the next one starts, at step N. Its owners apply step N - 1 as a flush, so no
+gradient crosses two routings. They still serve version N, so that the next owners can start while
+the workers compute. They publish it only to clients that know the next routing, so none can push
+step N to the wrong servers, however late it learns of the change.
 """
 
 import msgspec

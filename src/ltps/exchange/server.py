@@ -296,6 +296,11 @@ class ServerExchange:
                     aggregators[1].upstream.dense_version, self._hops[1].context.first_step
                 )
                 aggregators[0].log_closed_steps(now, closed_version)
+            if (
+                len(owners := self._list_owners()) > 1
+                and owners[1].published_version > self._hops[1].context.first_step
+            ):
+                owners[0].stop_reads()
             for hops in self._hops:
                 if hops.aggregator:
                     timer = min(timer, hops.aggregator.poll(now))

@@ -34,17 +34,13 @@ class WorkerStateTable:
         self.oldest_needed_step = 0
         """No checkpoint that is still to be written has a lower step."""
 
-    def add_state(self, submission: messages.WorkerStateSubmitted) -> None:
-        previous = self._states.get(submission.index, [])
-        states = [
-            *(item for item in previous if item.step != submission.state.step),
-            submission.state,
-        ]
-        states.sort(key=lambda state: state.step)
-        later_count = sum(state.step > self.oldest_needed_step for state in states)
-        self._states[submission.index] = states[-max(later_count + 1, 3) :]
-        if submission.is_final:
-            self._finished.add(submission.index)
+    def add_state(self, index: int, state: WorkerState, is_final: bool) -> None:
+        states = [*(item for item in self._states.get(index, ()) if item.step != state.step), state]
+        states.sort(key=lambda item: item.step)
+        later_count = sum(item.step > self.oldest_needed_step for item in states)
+        self._states[index] = states[-max(later_count + 1, 3) :]
+        if is_final:
+            self._finished.add(index)
 
     def list_states(self) -> list[WorkerState]:
         return [*self._restored.values(), *itertools.chain.from_iterable(self._states.values())]
@@ -57,11 +53,16 @@ class WorkerStateTable:
         }
         return msgspec.msgpack.encode((restored, recent, sorted(self._finished)))
 
-    def load_table(self, data: bytes, states: Sequence[WorkerState]) -> None:
+    def load_table(self, data: bytes, states: Sequence[WorkerState], first_step: int) -> None:
+        """Keep the states from `first_step` on, which workers have sent here already."""
         restored, recent, finished = msgspec.msgpack.decode(data, type=_EncodedTable)
+        previous, previously_finished = self._states, self._finished
         self._restored = {key: states[index] for key, index in restored.items()}
         self._states = {key: [states[index] for index in items] for key, items in recent.items()}
         self._finished = set(finished)
+        for index, items in previous.items():
+            for state in (item for item in items if item.step >= first_step):
+                self.add_state(index, state, index in previously_finished)
 
     def get_restored_states(
         self, request: messages.WorkerStatesRequest, version: int

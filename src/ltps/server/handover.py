@@ -98,7 +98,9 @@ class HandoverService:
             for table in copy.state.dynamic_tables.values():
                 table.start_logging(events)
             if copy.final_state and (encoded_table := copy.final_state.worker_states):
-                self._host.worker_states.load_table(encoded_table, copy.worker_states)
+                self._host.worker_states.load_table(
+                    encoded_table, copy.worker_states, routing.first_step
+                )
             events.emit(
                 ShardActivated(generation, routing.epoch, handover.shard, routing.first_step)
             )

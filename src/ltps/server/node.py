@@ -220,7 +220,7 @@ class ServerNode(SessionNode):
         elif self.data_plane and self._part_creator and message.generation == self._generation:
             table = self._part_creator.worker_states
             if isinstance(message, messages.WorkerStateSubmitted):
-                table.add_state(message)
+                table.add_state(message.index, message.state, message.is_final)
             elif source in self._assignments.workers and 0 in self.data_plane.states:
                 self._network.add_peer(self._assignments.workers[source])
                 states = table.get_restored_states(message, self.data_plane.get_steps()[0])

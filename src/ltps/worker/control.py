@@ -24,6 +24,7 @@ from ltps.control.sequential_messages import (
     SequentialStepsRequired,
 )
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
+from ltps.exchange.routing import select_routing
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
@@ -444,8 +445,10 @@ class WorkerControl(ScriptSession):
             return
         self._sent_states.append((state, is_final))
         is_large = len(state.buffers) + len(state.trainer_state) > _MAX_CONTROL_STATE_SIZE
+        server = select_routing(self.assignment.routings, state.step).shard_servers[0]
+        self._network.add_peer(server)
         self._network.send_message(
-            self.assignment.shard_servers[0].peer_id,
+            server.peer_id,
             messages.WorkerStateSubmitted(self._generation, self.identity.index, state, is_final),
             Priority.BULK if is_large else Priority.CONTROL,
         )

@@ -1,6 +1,7 @@
 """The connections of a worker, relay or aggregator to its next hops in one routing."""
 
 import functools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -111,7 +112,13 @@ class Upstream:
         context, has_left = self.context, all(item.stop_step is not None for item in members)
         version = self.dense_version if has_left and self._level == Level.FORWARDER else None
         state = ClientState(
-            *context.scope, self._level, context.identity, members, empty_stop_step, version
+            *context.scope,
+            self._level,
+            context.identity,
+            members,
+            empty_stop_step,
+            version,
+            context.stop_step < math.inf,
         )
         if state != self._sent_state:
             self._sent_state = state
@@ -165,7 +172,7 @@ class Upstream:
             fetches = plan.fetches.setdefault(peer_id, [])
             keys = Keys.from_arrays(plan.groups[part], plan.ids[part])
             request = Request(plan.step, len(fetches), is_prefetch, keys)
-            fetches.append(Fetch(part, stage_counts))
+            fetches.append(Fetch(part, stage_counts, self.context.routing_number))
             self._send_payload(connection, request, priority)
 
     def handle_reply(self, source: PeerId, reply: Reply, values: Values) -> StepPlan | None:
@@ -256,7 +263,12 @@ class Upstream:
         """Return the answered requests, their rows' selection, and the selected positions."""
         if isinstance(rows.plan, StepPlan):
             fetches = rows.plan.fetches.get(connection.peer.peer_id, [])
-            numbers = [key for key, item in enumerate(fetches) if item.stage == Stage.FINAL]
+            final = Stage.FINAL, self.context.routing_number
+            numbers = [
+                key
+                for key, item in enumerate(fetches)
+                if (item.stage, item.routing_number) == final
+            ]
             positions = np.concatenate([NO_POSITIONS, *(fetches[key].positions for key in numbers)])
         else:
             numbers, positions = [0], self.tiles[bucket].get_positions(connection.peer.peer_id)

@@ -44,12 +44,14 @@ class Upstreams:
         upstream = Upstream(context, self._plans, self._tile_plans, self.account, self._rounder)
         self._upstreams.append(upstream)
         if self._announcement:
-            upstream.announce_members(*self._announcement)
+            self.announce_members(*self._announcement)
 
     def follow_routings(self, routings: list[Routing]) -> None:
         """Connect to those that are new. A relay may get an outdated list."""
         for routing in routings:
             if not self._upstreams or routing.number > self._upstreams[-1].context.routing_number:
+                for upstream in self._upstreams[-1:]:
+                    upstream.context.stop_step = routing.first_step
                 self._add_upstream(self._context.derive_context(routing))
                 self._repeat_requests()
         while self._upstreams[0].context.routing_number < routings[0].number:
@@ -73,20 +75,14 @@ class Upstreams:
         return self._upstreams[0]
 
     def _select_reader(self, step: int) -> Upstream:
-        """A job that ends before a change may publish one more version in the old routing."""
-        oldest = self._upstreams[0]
-        return oldest if oldest.dense_version >= step else self._select_upstream(step)
+        """The routing that has applied a step also serves its result."""
+        return self._select_upstream(step - 1)
 
     def take_redirected_steps(self) -> set[int]:
         """Return those with rows that an aggregator must request again."""
         upstream = self._upstreams[0]
         steps, upstream.redirected_steps = upstream.redirected_steps, set()
         return steps
-
-    def may_delay_private_rows(self, step: int) -> bool:
-        """Return whether the next version is pending, and does not wait for the private bucket."""
-        is_last = self._select_upstream(step) is not self._select_upstream(step + 1)
-        return self.dense_version <= step and not is_last
 
     def list_peers(self) -> list[Peer]:
         return list(dict.fromkeys(peer for item in self._upstreams for peer in item.list_peers()))
@@ -133,17 +129,16 @@ class Upstreams:
             return False
         if header.averaged_norm and header.averaged_norm > (self.averaged_norm or (-1, 0.0)):
             self.averaged_norm = header.averaged_norm
-        tile, current = upstream.tiles[header.bucket], self.tiles[header.bucket]
-        if not upstream.handle_tile(source, header, values) or tile.version < current.version:
+        tile, version = upstream.tiles[header.bucket], self.tiles[header.bucket].version
+        if not upstream.handle_tile(source, header, values):
             return False
-        self.tiles[header.bucket] = tile
+        if tile.version > version:
+            self.tiles[header.bucket] = tile
         if upstream.dense_version > self.dense_version:
             self.dense_version, self.last_shard = upstream.dense_version, upstream.last_shard
-            while upstreams[0] is not upstream:  # Every owner has ended the earlier routing.
-                self._remove_oldest_upstream()
-            if len(upstreams) > 1:
-                self._repeat_requests()
-        return True
+        while upstreams[0] is not upstream and upstream.dense_version > upstream.context.first_step:
+            self._remove_oldest_upstream()
+        return tile.version > version
 
     def send_gradient(
         self, step: int, bucket: int, rows: Rows, description: Description, provenance: Provenance

@@ -210,9 +210,7 @@ class RowMover:
             row_moves.insert_rows(state, segment, own_stores)
 
     def has_all_rows(self, version: int) -> bool:
-        directory = self._context.directory
-        is_known = directory.known_step >= version or version < self._context.stop_step
-        return is_known and version not in directory.arrivals
+        return version not in self._context.directory.arrivals
 
     # Late gradients
 

@@ -162,6 +162,7 @@ class Forwarder(Hop):
             client.empty_stop_step = state.empty_stop_step
             client.is_suspended &= state.dense_version == client.dense_version
             client.dense_version = state.dense_version
+            client.knows_next_routing = state.knows_next_routing
             self._select_members(client)
             self._has_roster_changed = True
 
@@ -230,7 +231,6 @@ class Forwarder(Hop):
     def follow_routings(self, routings: list[Routing]) -> None:
         """Only a relay spans several."""
         self.upstream.follow_routings(routings)
-        self._inbox.mark_all_changed()
         self._has_state_changed = True
 
     def handle_hop_state(self, source: PeerId, state: HopState) -> None:
@@ -255,6 +255,8 @@ class Forwarder(Hop):
             if self.upstream.handle_tile(source, tag, header, values):
                 self._publish_tile(header.bucket, self.upstream.tiles[header.bucket].has_whole_part)
             if self.upstream.dense_version > version:
+                if version < 0:
+                    self._inbox.mark_all_changed()
                 self._rule.timer.record_first_version(now)
                 self._begin_version(self.upstream.dense_version)
         else:
@@ -263,7 +265,9 @@ class Forwarder(Hop):
     def _begin_version(self, version: int) -> None:
         self._rule.dense_version = version
         self._follow_roster()
-        if version >= self._open_step and self.roster.get_due_clients(version):
+        if self._open_step <= version < self._context.stop_step and self.roster.get_due_clients(
+            version
+        ):
             self._inbox.open_step(version)  # Its timer needs no message.
         for step, inbox in self._inbox.steps.items():
             if step < version and inbox.open_count:
@@ -350,6 +354,7 @@ class Forwarder(Hop):
                 self._forward_sum(gathering)
         elif (
             (gathering.inflows or gathering.outstanding)
+            and self.upstream.dense_version >= 0  # Else the previous routing has not ended.
             and not self._holds_private_rows(gathering, now)
             and self._try_close(gathering, now)
         ):
@@ -364,7 +369,7 @@ class Forwarder(Hop):
         """Until the next version has arrived, they would compete with the critical traffic."""
         if not self._is_relay or gathering.bucket != PRIVATE or not gathering.inflows:
             return False
-        if gathering.inbox.is_urgent or not self.upstream.may_delay_private_rows(gathering.step):
+        if gathering.inbox.is_urgent or self.upstream.dense_version > gathering.step:
             return False
         release_time = self._private_times.setdefault(gathering.step, now + MAX_PRIVATE_DELAY_S)
         if now < release_time:

@@ -236,6 +236,9 @@ class Hop(abc.ABC):
         context, priority = self._context, priorities.get_tile_priority(header.bucket)
         payloads: dict[int, Payload] = {}
         for client in clients:
+            if header.version >= context.stop_step and not client.knows_next_routing:
+                client.gets_values = False  # Until its next state.
+                continue
             peer_id, positions = client.peer.peer_id, client.tile_positions[header.bucket]
             if (payload := payloads.get(id(positions))) is None:
                 content: Content = rows, positions

@@ -27,6 +27,7 @@ class Client:
     reported_members: list[Member] | None = None
     """None until the client has connected. It may name workers that this hop does not know yet."""
     empty_stop_step: int = 0
+    knows_next_routing: bool = False
     sent_state: HopState | None = None
     gets_values: bool = False
     is_removed: bool = False

@@ -42,8 +42,8 @@ class OwnedRows:
         """Of all rows."""
         self.shared_version = version
         """Of all rows but the private ones."""
-        self.stop_step: float = 0
-        """Reads of this and later steps wait: for the routing's start, or for their repetition."""
+        self.last_step: float = -1
+        """Later reads wait: for the routing's start, or for their repetition in the next one."""
         self.is_exact = True
         """Whether "compact" may not round the rows, since their step may be the last."""
         self.unmarked_step = version
@@ -65,7 +65,7 @@ class OwnedRows:
 
     def send_final_replies(self) -> None:
         for plan in self._plans.values():
-            if plan.reads and plan.step <= self.shared_version and plan.step < self.stop_step:
+            if plan.reads and plan.step <= min(self.shared_version, self.last_step):
                 for read in list(plan.reads):
                     self._send_final_reply(plan, read)
                 if not plan.reads:
@@ -87,7 +87,7 @@ class OwnedRows:
         unmarked = read.positions[plan.stages[read.positions] != Stage.FINAL]
         plan.stages[unmarked] = Stage.FINAL
         following = self._plans.get(plan.step + 1)
-        if plan.step >= self.unmarked_step and following and following.count:
+        if self.unmarked_step <= plan.step < self.last_step and following and following.count:
             is_unread = self._find_rows(plan, unmarked, following) == ABSENT
             is_unread &= ~self._mover.find_leaving_rows(plan, unmarked, following.step)
             plan.is_private[unmarked] = (
@@ -100,7 +100,7 @@ class OwnedRows:
         plan = self._plans.get(self.shared_version + 1)
         stage = Stage.SETTLED if self.version == self.shared_version else Stage.EARLY
         reads = (read for read in plan.reads if read.stage < stage) if plan else iter(())
-        if plan is None or plan.step >= self.stop_step or (read := next(reads, None)) is None:
+        if plan is None or plan.step > self.last_step or (read := next(reads, None)) is None:
             return False
         positions = read.positions[plan.revisions[read.positions] == 0]
         positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]

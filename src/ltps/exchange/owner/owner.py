@@ -163,8 +163,12 @@ class Owner(Hop):
         """Also call this after a change of the context's `stop_step`."""
         self._hold_step = math.inf
         if self.is_started and not self.has_ended:
-            self._rows.stop_step = self._context.stop_step
+            self._rows.last_step = self._context.stop_step
         self._inbox.mark_all_changed()
+
+    def stop_reads(self) -> None:
+        """Call this once the next routing's owner has changed the states."""
+        self._rows.last_step = -1
 
     @property
     def has_ended(self) -> bool:
@@ -215,7 +219,7 @@ class Owner(Hop):
         return offer and msgspec.structs.replace(offer, is_provisional=not self.is_started)
 
     def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None:
-        if self._tile_versions[bucket] >= self._rows.stop_step:
+        if self._tile_versions[bucket] > self._rows.last_step:
             return None
         rows = Rows(plan := self._tile_plans[bucket])
         for positions, values in self._updater.read_rows(plan, np.arange(plan.count)):
@@ -227,6 +231,7 @@ class Owner(Hop):
     def handle_client_state(self, state: ClientState) -> None:
         client = self.roster.clients[state.client.peer_id]
         client.reported_members, client.empty_stop_step = state.members, state.empty_stop_step
+        client.knows_next_routing = state.knows_next_routing
         client.members = {member.peer_id: member for member in state.members}
         self._has_roster_changed = True
 
@@ -285,7 +290,7 @@ class Owner(Hop):
     def publish_final_values(self) -> None:
         """Repeat a finished job's last version exactly, as the next one: scripts keep it."""
         self._rows.version = self._rows.shared_version = self.version + 1
-        self._rows.is_exact, self._rows.stop_step = True, math.inf
+        self._rows.is_exact = True
         for bucket in self._tile_plans:
             self._tile_versions[bucket] = self.version + 1
             self._publish_tile(bucket, is_exact=True)
@@ -496,8 +501,6 @@ class Owner(Hop):
         self._updater.end_step()
         self.mover.end_step(self.version)
         self._rows.version = self._rows.shared_version = self.version
-        if self.has_ended:
-            self._rows.stop_step = 0
         self._open = self._create_open_step()
         self._remove_settled_steps()
         self._prune_plans(self.version)

@@ -33,6 +33,7 @@ class Fetch:
     positions: Ids
     stage_counts: list[int]
     """By stage, of the non-empty requests to all next hops that left with it."""
+    routing_number: int
     stage: Stage = Stage.REQUESTED
     reply_count: int = 0
     held_replies: dict[int, tuple[Reply, Values]] = field(default_factory=dict)
@@ -68,7 +69,7 @@ class StepPlan(Plan):
         self.fetches: dict[PeerId, list[Fetch]] = {}
         """By next hop and number."""
         self.routing_number = 0
-        """Of the fetches that lack their final reply."""
+        """Of the latest fetches."""
 
     def insert_rows(self, segments: Ids | int, ids: Ids) -> Ids:
         positions = super().insert_rows(segments, ids)

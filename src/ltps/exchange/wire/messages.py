@@ -38,6 +38,7 @@ class ClientState(RoutingMessage, frozen=True):
     """The steps below it may close without a gradient."""
     dense_version: int | None = None
     """Once all members have left, no step waits for the client, so it acknowledges each version."""
+    knows_next_routing: bool = False
 
 
 class JoinOffer(msgspec.Struct, frozen=True, array_like=True):

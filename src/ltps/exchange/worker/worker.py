@@ -153,8 +153,7 @@ class WorkerExchange:
         timer = self._tables.send_requests(self.step, now)
         if self._unsent_private:
             self._private_time = self._private_time or now + MAX_PRIVATE_DELAY_S
-            step = self._unsent_private[0]
-            if self._upstream.may_delay_private_rows(step) and now < self._private_time:
+            if self.get_oldest_version() <= self._unsent_private[0] and now < self._private_time:
                 return min(timer, self._private_time)
             self._send_private_rows()
         return timer
