@@ -1,6 +1,8 @@
 """Measures what a killed, paused, drained or slowed process costs a running job.
 
 python -m benchmarks.recovery reference server:1 worker:2=pause server:0=drain server:2=slow
+
+"slow" runs a process for a seventh of the time, and "half" for half of it.
 """
 
 import math
@@ -20,8 +22,8 @@ from tests.recovery.support import throttle_process
 from tests.support.jobs import LTPS_COMMAND, Job, JobRunner
 
 WARM_UP_STEP_COUNT = 30
-SLOWDOWN_FACTOR = 7
-SLOWDOWN_DURATION_S = 25
+SLOWDOWN_FACTORS = {"slow": 7, "half": 2}
+SLOWDOWN_DURATION_S = 20
 
 
 def describe_steps(job: Job, start: float, excluded_node: str | None, end: float = math.inf) -> str:
@@ -38,14 +40,29 @@ def describe_steps(job: Job, start: float, excluded_node: str | None, end: float
     )
     miss_count = sum(interval_ms > deadline_ms for interval_ms in intervals_ms)
     return (
-        f"step mean {statistics.mean(intervals_ms):.0f} ms, max {intervals_ms[-1]:.0f} ms, "
+        f"step mean {statistics.mean(intervals_ms):.0f} ms, "
+        f"median {statistics.median(intervals_ms):.0f} ms, max {intervals_ms[-1]:.0f} ms, "
         f"{miss_count} of {len(intervals_ms)} intervals over the deadline"
     )
 
 
-def measure_slowdown(job: Job, node: str, window_s: float) -> str:
+def describe_changes(job: Job, start: float) -> str:
+    """List the workers' mean steps around the first step of each placement change."""
+    steps, text = job.read_events("worker_step"), ""
+    for change in job.read_events("placement_changed"):
+        if change["time"] > start and (first_step := change.get("first_step")):
+            groups = (
+                [item["interval_ms"] or 0 for item in steps if item["step"] == step]
+                for step in range(first_step - 2, first_step + 4)
+            )
+            means = " ".join(f"{statistics.mean(group):.0f}" for group in groups if group)
+            text += f"\n  {change['reason']}; from 2 steps before: {means} ms"
+    return text
+
+
+def measure_slowdown(job: Job, node: str, factor: int, window_s: float) -> str:
     start = time.time()
-    with throttle_process(job.get_process(node)["pid"], SLOWDOWN_FACTOR):
+    with throttle_process(job.get_process(node)["pid"], factor):
         time.sleep(window_s)
         slowed = describe_steps(job, start, None)
         time.sleep(max(0, start + SLOWDOWN_DURATION_S + window_s - time.time()))
@@ -62,8 +79,8 @@ def measure_slowdown(job: Job, node: str, window_s: float) -> str:
 def measure_fault(job: Job, fault: str, window_s: float, command_prefix: Sequence[str] = ()) -> str:
     """`command_prefix` runs a command on the host of `job`."""
     node, _, action = fault.partition("=")
-    if action == "slow":
-        return measure_slowdown(job, node, window_s)
+    if action in SLOWDOWN_FACTORS:
+        return measure_slowdown(job, node, SLOWDOWN_FACTORS[action], window_s)
     start = time.time()
     if action == "drain":
         command = [*command_prefix, *LTPS_COMMAND, "drain", job.output_directory, node]
@@ -75,7 +92,7 @@ def measure_fault(job: Job, fault: str, window_s: float, command_prefix: Sequenc
         time.sleep(window_s)
     rollbacks = [item for item in job.read_events("generation_started") if item["time"] > start]
     if not rollbacks:
-        return f"no rollback; {describe_steps(job, start, node)}"
+        return f"no rollback; {describe_steps(job, start, node)}{describe_changes(job, start)}"
     first_steps = [
         job.wait_for_step(0, generation=rollbacks[0]["generation"], shard=shard)
         for shard in range(len(rollbacks[0]["shard_servers"]))
@@ -98,7 +115,9 @@ def print_summary(job: Job) -> None:
 
 def run_benchmark(
     job_name: str,
-    faults: Annotated[list[str], typer.Argument(help="NODE to kill, or NODE=pause|drain|slow.")],
+    faults: Annotated[
+        list[str], typer.Argument(help="NODE to kill, or NODE=pause|drain|slow|half.")
+    ],
     settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
     drop: float = 0.02,
     window_s: float = 10,
