@@ -159,7 +159,8 @@ def test_lost_aggregators_cause_a_rollback(jobs, settings):
     job = jobs.start_job(write_job(jobs, {**settings, "cluster.server_count": 6}))
     wait_for_next_checkpoint(job)
     aggregators = {record["node"] for record in job.read_events("step_closed", hop="aggregator")}
-    assert aggregators == {"server:1", "server:3", "server:5"}
+    assert aggregators == {f"server:{index}" for index in range(6)}
+    assert 3 not in job.read_events("generation_started")[0]["shard_servers"]
     job.signal_node("coordinator:0")
     wait_for_next_checkpoint(job)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
