@@ -14,7 +14,7 @@ from ltps.tensors.layout import Ids
 COUNTS, IS_LEAVING = "counts", "is_leaving"
 MAX_COUNT = 8
 """A row's counts are halved when one reaches it, so that they follow a change in the data."""
-MIN_PREDICTED_FRACTION, MIN_STANDARD_SCORE, OUTCOME_DECAY = 0.1, 3, 0.8
+MIN_PREDICTED_FRACTION, MIN_STANDARD_SCORE, OUTCOME_DECAY = 0.1, 4.5, 0.8
 """Rows move only while recent counts have predicted uses better than the sites' shares would."""
 
 _RESTORED_COUNT = 2
