@@ -166,12 +166,12 @@ def test_batches_that_hold_the_gil_or_load_slowly_are_trained_on_real_processes(
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_moved_shard_waits_for_a_worker_that_is_computing(topology):
-    """Every step waits for worker:3 at the staleness bound, so the shard moves during a wait."""
+    """Every step waits for worker:3 at the staleness bound, also the old owner's last one."""
     settings = {"cluster.server_count": 4, "sync.staleness_bound": 1, "job.step_count": 10}
     faults = [Fault("drain", "server:0", delay_s=0.3, trigger_event="step_delayed")]
     workload = WorkloadOptions(lag_factors={3: 16})
     result = run_job(settings | TOPOLOGIES[topology], faults=faults, workload=workload)
     (activated,) = result.get_records("shard_activated")
     delays = [item for item in result.get_records("step_delayed") if item["node"] == "server:0"]
-    assert activated["step"] in [item["step"] for item in delays if item["hop"] == "shard"]
+    assert activated["step"] - 1 in [item["step"] for item in delays if item["hop"] == "shard"]
     assert result.get_records("gradient_discarded") == []

@@ -19,7 +19,7 @@ SETTINGS = {
 
 
 def test_shard_waits_for_the_private_rows_of_workers_that_get_an_aggregator(monkeypatch):
-    """Site c has one server, so its worker uses the shards directly while that restarts."""
+    """Site c has one server, so its worker uses the other sites' while that restarts."""
     check_increment, ages = CounterOracle._check_increment, defaultdict(set)
 
     def record_age(self, closed, cell, amounts):
@@ -35,13 +35,12 @@ def test_shard_waits_for_the_private_rows_of_workers_that_get_an_aggregator(monk
     workload = WorkloadOptions(compute_s=0.01)
     result = run_scenario(Scenario(0, create_config(SETTINGS), workload, rules, faults))
     assert not result.violations
-    steps_by_role = defaultdict(list)
-    for record in result.get_records("step_closed"):
-        for group in record["messages"] if record["hop"] == "shard" else ():
-            if group["site"] == "c":
-                steps_by_role[group["sender_role"]].append(record["step"])
-    last_direct_step = max(steps_by_role["worker"])
-    assert max(steps_by_role["server"]) > last_direct_step
+    own_steps, remote_steps = [], []
+    for record in result.get_records("step_closed", hop="aggregator", generation=2):
+        if any(group["site"] == "c" for group in record["messages"]):
+            (own_steps if record["node"] == "server:2" else remote_steps).append(record["step"])
+    last_direct_step = max(remote_steps)
+    assert min(own_steps) == last_direct_step + 1
     assert last_direct_step in ages.pop(0)
     assert [step for steps in ages.values() for step in steps if step >= last_direct_step] == []
 
