@@ -97,7 +97,7 @@ class ScriptedWorker:
         self.exchange = WorkerExchange(self._context, is_initial=True)
         state = HopState(GENERATION, 0, Level.FORWARDER, {}, -1, [])
         self.exchange.handle_message(self._server_id, state)
-        self.lookup = self.exchange.request_rows(0, "table", np.arange(9))
+        self.lookup = self.exchange.request_rows(0, {"table": np.arange(9)})["table"]
         self.exchange.send_pending(0.0)
 
     def deliver_payload(self, payload):

@@ -125,7 +125,7 @@ class _DryRunClient(WorkerClient):
     def get_partition(self, step: int) -> int:
         return step % self.site_worker_count if self.config.data.scope == "global" else 0
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
+    def prefetch_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
         pass
 
     def request_current_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:

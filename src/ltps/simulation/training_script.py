@@ -136,9 +136,9 @@ class TrainingScript:
         """
         node, workload, self._prefetched_step = self._node, self._workload, step
         ids = workload.select_lookup_ids(self._choose_partition(step), step)
-        node.prefetch_rows(step, EMBEDDINGS, ids[step % 4 == 0 :])
+        node.prefetch_rows(step, {EMBEDDINGS: ids[step % 4 == 0 :]})
         cells = workload.list_cells(self._identity.index, step)[1::2]
-        node.prefetch_rows(step, ROW_COUNTERS, np.array([row for _, row, _ in cells], np.int64))
+        node.prefetch_rows(step, {ROW_COUNTERS: np.array([row for _, row, _ in cells], np.int64)})
 
     def _choose_partition(self, step: int) -> int:
         substitutions = self._node.control.reader_orders.substitutions

@@ -435,8 +435,9 @@ class Trainer:
         layout = self._client.declare_model(
             self._spec, self._initial_values, self._data_scope, self._steps.state.copy_state()
         )
+        released_bytes = sum(values.nbytes for values in self._initial_values.values())
         self._initial_values = {}
-        self._replica.bind_snapshot(layout, self._client.get_dense())
+        self._replica.bind_snapshot(layout, self._client.get_dense(), released_bytes)
         self._loop.begin_first_step()
 
     def _emit_warning(self, message: str) -> None:

@@ -68,7 +68,7 @@ class WorkerClient:
         self._identity: Peer | None = None
         self._process_id = os.getpid()
         self._start: StepStart | None = None
-        self._requested_rows: dict[str, RowLookup | None] = {}
+        self._requested_rows: dict[str, RowLookup] = {}
         self.on_finished: Callable[[], None] = lambda: None
         self.config = node.context.config
         self.events = node.context.events
@@ -185,19 +185,14 @@ class WorkerClient:
     def get_partition(self, step: int) -> int:
         return self._node.get_partition(step)
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> None:
-        """Start pulling the rows with ascending `ids` for a future `step`."""
-        self._loop.call_soon(lambda _: self._node.prefetch_rows(step, table, ids))
+    def prefetch_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
+        """Start pulling the rows with ascending ids for a future `step`."""
+        self._loop.call_soon(lambda _: self._node.prefetch_rows(step, ids_by_table))
 
     def request_current_rows(self, step: int, ids_by_table: dict[str, Ids]) -> None:
         """Start pulling rows as lookups in `step` would read them, with one request per shard."""
         lookups = self._requested_rows = {}
-
-        def request_rows(now: float) -> None:
-            for table, ids in ids_by_table.items():
-                lookups[table] = self._node.prefetch_rows(step, table, ids)
-
-        self._loop.call_soon(request_rows)
+        self._loop.call_soon(lambda _: lookups.update(self._node.prefetch_rows(step, ids_by_table)))
 
     @script_clock.exclude_time()
     def pull_rows(self, table: str, ids: Ids) -> Values:

@@ -251,14 +251,14 @@ class WorkerNode:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
         return self.control.get_partition(step)
 
-    def prefetch_rows(self, step: int, table: str, ids: Ids) -> RowLookup | None:
+    def prefetch_rows(self, step: int, ids_by_table: dict[str, Ids]) -> dict[str, RowLookup]:
         plane = self._get_caller_data_plane()
-        return plane.request_rows(step, table, ids) if plane else None
+        return plane.request_rows(step, ids_by_table) if plane else {}
 
     def pull_rows(self, table: str, ids: Ids, on_ready: Callable[[Values], None]) -> None:
         """Call `on_ready` with the rows, or with zeros if the step's generation has ended."""
         plane = self._get_caller_data_plane()
-        rows = plane and plane.request_rows(plane.step, table, ids)
+        rows = plane and plane.request_rows(plane.step, {table: ids})[table]
 
         def try_gather(now: float) -> float | None:
             if not rows or plane is not self._data_plane:

@@ -1,23 +1,34 @@
 """Divides a worker's gradient into buckets."""
 
 import bisect
+import itertools
 import math
 from collections.abc import Iterator
 
 import numpy as np
 
-from ltps.exchange.plans.plan import Plan, Rows
+from ltps.exchange.plans.plan import NO_POSITIONS, Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.topology import Topology
 from ltps.exchange.worker.gradient import Gradient, TableGradients
 from ltps.tensors.layout import Ids, Layout, Values
 
 
+def insert_table_rows(
+    layout: Layout, plan: StepPlan, ids_by_table: dict[str, Ids]
+) -> tuple[Ids, list[Ids]]:
+    """Return the positions of all rows, and those of each table. One call serves all tables."""
+    counts = list(map(len, ids_by_table.values()))
+    segments = np.array([layout.table_segments[key] for key in ids_by_table], np.int64)
+    ids = np.concatenate([NO_POSITIONS, *ids_by_table.values()])
+    positions = plan.insert_rows(segments.repeat(counts), ids)
+    bounds = itertools.pairwise(itertools.accumulate(counts, initial=0))
+    return positions, [positions[start:stop] for start, stop in bounds]
+
+
 def split_table_rows(layout: Layout, plan: StepPlan, tables: TableGradients) -> tuple[Rows, Rows]:
     """Return copies of the shared and of the private rows."""
-    positions = [
-        plan.insert_rows(layout.table_segments[key], ids) for key, (ids, _) in tables.items()
-    ]
+    _, positions = insert_table_rows(layout, plan, {key: ids for key, (ids, _) in tables.items()})
     shared, private = Rows(plan), Rows(plan)
     shared.reserve_rows()
     for part, (_, values) in zip(positions, tables.values(), strict=True):

@@ -1,7 +1,7 @@
 """The parameters that a worker reads. Each row is pulled once per step, so lookups agree."""
 
 import math
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,14 +10,16 @@ from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan, StepPlans
 from ltps.exchange.wire.payloads import Stage
+from ltps.exchange.worker.gradient_buckets import insert_table_rows
 from ltps.tensors.layout import Ids, Values
 
 ANNOUNCEMENT_DELAY_S = 0.002
-"""The script announces one table after another, and all of them share a request."""
+"""The script may announce several steps in a row, and the later ones must leave first."""
+_FINAL = int(Stage.FINAL)
+"""NumPy takes several times longer for a member of an enum."""
 
 
-@dataclass(frozen=True)
-class RowLookup:
+class RowLookup(NamedTuple):
     """Some rows of one table. Another thread may use them, since final rows never change."""
 
     plan: StepPlan
@@ -27,11 +29,11 @@ class RowLookup:
 
     @property
     def is_final(self) -> bool:
-        return self.plan.stages[self.positions].min(initial=Stage.FINAL) == Stage.FINAL
+        return self.plan.stages[self.positions].min(initial=_FINAL) == _FINAL
 
     def gather_rows(self, ids: Ids) -> Values | None:
         """Return the rows, or None if any is pending or `ids` differ from the requested ones."""
-        if not (np.array_equal(ids, self.ids) and self.is_final):
+        if not ((ids is self.ids or np.array_equal(ids, self.ids)) and self.is_final):
             return None
         return self.plan.rows.gather_rows(self.positions).reshape(-1, self.width)
 
@@ -47,21 +49,23 @@ class TableReads:
         """By step: positions."""
         self._request_time: float | None = None
 
-    def add_rows(self, step: int, table: str, ids: Ids) -> RowLookup:
-        """Add the rows with unique `ids` to those of `step`, for the next `send_requests`."""
-        lookups = self._lookups.setdefault(step, {})
-        if (first := lookups.get(table)) and np.array_equal(first.ids, ids):
-            return first
-        plan, segment = self._plans[step], self._layout.table_segments[table]
-        positions = plan.insert_rows(segment, ids)
+    def add_rows(self, step: int, ids_by_table: dict[str, Ids]) -> dict[str, RowLookup]:
+        """Add the rows with unique ids to those of `step`, for the next `send_requests`."""
+        plan, layout = self._plans[step], self._layout
+        positions, parts = insert_table_rows(layout, plan, ids_by_table)
         new_positions = positions[plan.stages[positions] == Stage.UNREQUESTED]
         if len(new_positions) or not plan.fetches:
             plan.stages[new_positions] = Stage.REQUESTED
             self._unrequested.setdefault(step, []).append(new_positions)
             self._request_time = None
-        lookup = RowLookup(plan, self._layout.segments[segment].row_width, ids, positions)
-        lookups.setdefault(table, lookup)
-        return lookup
+        lookups = {
+            table: RowLookup(
+                plan, layout.segments[layout.table_segments[table]].row_width, ids, part
+            )
+            for (table, ids), part in zip(ids_by_table.items(), parts, strict=True)
+        }
+        self._lookups[step] = lookups | self._lookups.get(step, {})
+        return lookups
 
     def send_requests(self, current_step: int, now: float) -> float:
         """Return the time of the next call."""
@@ -78,7 +82,7 @@ class TableReads:
     def has_rows(self, step: int) -> bool:
         if (plan := self._plans.get(step)) is None:
             return True
-        return plan.stages[: plan.count].min(initial=Stage.FINAL) == Stage.FINAL
+        return plan.stages[: plan.count].min(initial=_FINAL) == _FINAL
 
     def copy_lookups(self, step: int) -> dict[str, RowLookup]:
         return dict(self._lookups.get(step, {}))

@@ -184,13 +184,13 @@ class WorkerExchange:
     def read_dense(self, dense: Values) -> None:
         self.dense_reads.begin_read(dense, max(self.get_oldest_version(), 0))
 
-    def request_rows(self, step: int, table: str, ids: Ids) -> RowLookup:
-        return self._tables.add_rows(step, table, ids)
+    def request_rows(self, step: int, ids_by_table: dict[str, Ids]) -> dict[str, RowLookup]:
+        return self._tables.add_rows(step, ids_by_table)
 
     def request_final_rows(self, table: str, ids: Ids) -> RowLookup:
         """Request rows of the finished job's last version."""
         version = self.get_oldest_version()
-        lookup = self._tables.add_rows(version, table, ids)
+        lookup = self._tables.add_rows(version, {table: ids})[table]
         self._tables.send_requests(version, 0.0)
         return lookup
 

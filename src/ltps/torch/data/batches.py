@@ -216,8 +216,9 @@ class RowPrefetcher:
         """Do the local work of `request_rows` early, while parameters are in transit."""
         for offset in self._offsets:
             batches = source.peek_batches(step, offset)
-            for name, ids in self._collect_ids(batches).items():
-                if offset == 0 and len(batches) == 1:  # Merged ids are a new array in each call.
+            ids_by_table = self._collect_ids(batches)
+            if offset == 0 and len(batches) == 1:  # Merged ids are a new array in each call.
+                for name, ids in ids_by_table.items():
                     self._tables[name].prepare_ids(ids, batches[0].id_tensors[name])
 
     def request_rows(self, source: BatchSource, step: int) -> None:
@@ -225,11 +226,13 @@ class RowPrefetcher:
         for offset in self._offsets:
             batches = source.peek_batches(step, offset)
             is_requested = all(batch.prefetched_step == step + offset for batch in batches)
-            for name, ids in self._collect_ids(batches).items():
-                if len(ids) and not is_requested:
-                    self._client.prefetch_rows(step + offset, name, ids)
-                if offset == 0:
-                    self._tables[name].announce_ids(ids)
+            ids_by_table = self._collect_ids(batches)
+            if not is_requested and (
+                used := {key: ids for key, ids in ids_by_table.items() if len(ids)}
+            ):
+                self._client.prefetch_rows(step + offset, used)
+            for name, ids in ids_by_table.items() if offset == 0 else ():
+                self._tables[name].announce_ids(ids)
             for batch in batches:
                 batch.prefetched_step = step + offset
 

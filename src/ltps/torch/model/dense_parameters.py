@@ -23,7 +23,13 @@ _TRIMMED_STEP_COUNT = 2
 
 
 class DenseParameters:
-    def __init__(self, parameters: dict[str, Tensor], layout: Layout, snapshot: Values) -> None:
+    def __init__(
+        self,
+        parameters: dict[str, Tensor],
+        layout: Layout,
+        snapshot: Values,
+        released_bytes: int = 0,
+    ) -> None:
         """Make `parameters` views of `snapshot`, so that a pull needs no copy into the model.
 
         One whose storage the script also holds, as in an earlier `state_dict()`, gets copies.
@@ -43,7 +49,8 @@ class DenseParameters:
         self._indices = {name: index for index, name in enumerate(parameters)}
         starts = [self._rows[name].start for name in parameters]
         self._bounds = DENSE_WIDTH * np.array([*starts, len(snapshot)], np.int64)
-        self._may_trim = snapshot.nbytes >= _MIN_TRIM_BYTES and hasattr(libc, "malloc_trim")
+        is_large = max(snapshot.nbytes, released_bytes) >= _MIN_TRIM_BYTES
+        self._may_trim = is_large and hasattr(libc, "malloc_trim")
         self._gradient_count = 0
         self._views = [describe_view(parameter) for parameter in parameters.values()]
         self._versions = [parameter._version for parameter in parameters.values()]

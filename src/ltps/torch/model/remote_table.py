@@ -24,7 +24,7 @@ from ltps.torch.model.checksum import compute_checksums
 from ltps.torch.model.dense_parameters import create_modification_error
 from ltps.torch.model.gradient_edits import monitor_gradient_property
 from ltps.torch.model.row_cache import RowCache, get_unique_ids
-from ltps.torch.model.table_gradient import create_observer_error, track_gradient
+from ltps.torch.model.table_gradient import create_observer_error, requires_gradient, track_gradient
 from ltps.torch.model.tracing import refuse_tracing
 
 _METADATA_PROPERTIES = (
@@ -190,15 +190,17 @@ class RemoteTable:
     def get_valid_ids(self, tensors: Sequence[Any]) -> Ids:
         """Return the sorted unique ids in `tensors` that are in range."""
         arrays = list(map(_flatten_ids, tensors))
-        ids = get_unique_ids(np.concatenate(arrays or [np.empty(0, np.int64)]))
-        if self.is_dynamic:
+        if len(arrays) != 1:
+            arrays = [np.concatenate([np.empty(0, np.int64), *arrays])]
+        ids = get_unique_ids(arrays[0])
+        if self.is_dynamic or not len(ids) or 0 <= ids[0] <= ids[-1] < self.shape[0]:
             return ids
         start, stop = np.searchsorted(ids, (0, self.shape[0]))
         return ids[start:stop]
 
     def count_trained_values(self) -> int:
         """Return an upper bound of the size of this step's gradient."""
-        return len(self._cache) * self.shape[1] if self._weight.requires_grad else 0
+        return len(self._cache) * self.shape[1] if requires_gradient(self._weight) else 0
 
     def get_gradient(self) -> tuple[Ids, Values] | None:
         """Return sorted unique ids and their gradient rows, or None without a backward pass."""
@@ -393,7 +395,7 @@ class RemoteTable:
 
 
 def _flatten_ids(tensor: Any) -> Ids:
-    return np.asarray(tensor, np.int64).ravel()
+    return np.asarray(tensor.numpy() if type(tensor) is Tensor else tensor, np.int64).ravel()
 
 
 def _compute_checksum(values: Values) -> int:

@@ -20,7 +20,7 @@ from ltps.torch.model.nested_ids import support_nested_ids
 from ltps.torch.model.overlap.pending import PendingParameters
 from ltps.torch.model.overlap.products import WeightProduct
 from ltps.torch.model.overlap.tiles import PushViews, TileSender
-from ltps.torch.model.remote_table import RemoteTable
+from ltps.torch.model.remote_table import RemoteTable, RemoteWeight
 from ltps.torch.model.table_aliases import get_trained_tables, invalidate_aliases
 
 _NORM_SAMPLE_ROW_COUNT = 256
@@ -43,7 +43,6 @@ class ModelReplica:
         self.wait_for_rows: Callable[[range], bool] = lambda _: False
         """Blocks until those dense rows are current, and returns whether others are pending."""
         self.check_lookup: Callable[[bool], None] = lambda _: None
-        self._parameters = list(model.parameters())
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
         self._id_remappers = find_id_remappers(model) if worker_count > 1 else {}
@@ -70,12 +69,15 @@ class ModelReplica:
                     owner.forward = torch.compiler.disable(support_nested_ids(owner.forward))
             else:
                 self._dense_parameters[name] = parameter
+        self._local_parameters = [
+            item for item in model.parameters() if type(item) is not RemoteWeight
+        ]
         self.pending = PendingParameters(
             self._dense_parameters, self._receive_values, lambda: self.check_lookup(model.training)
         )
         self.has_readable_tables = any(table.is_readable for table in self.tables.values())
         self.predictor = IdPredictor(self.tables.values())
-        self.clear_gradients()
+        self._clear_dense_gradients()
 
     def begin_batch(self, batch: object, predicted_ids: dict[str, Ids]) -> None:
         if self._dense:
@@ -84,8 +86,9 @@ class ModelReplica:
         for name, ids in predicted_ids.items():
             self.tables[name].announce_ids(ids)
 
-    def bind_snapshot(self, layout: Layout, snapshot: Values) -> None:
-        self._dense = DenseParameters(self._dense_parameters, layout, snapshot)
+    def bind_snapshot(self, layout: Layout, snapshot: Values, released_bytes: int) -> None:
+        """`released_bytes` is the size of the initial values, tables included."""
+        self._dense = DenseParameters(self._dense_parameters, layout, snapshot, released_bytes)
         self._dense_rows = layout.dense_rows
         self._tiles = TileSender(self._dense_parameters, layout)
 
@@ -130,7 +133,7 @@ class ModelReplica:
         self.has_pushed_rows = self._has_pushed_tiles = False
         torch.clear_autocast_cache()
         self.predictor.release_batch()
-        self.clear_gradients()
+        self._clear_dense_gradients()
         for table in self.tables.values():
             table.reset_rows()
         if self._dense:
@@ -140,8 +143,8 @@ class ModelReplica:
         has_dense = any(item.grad is not None for item in self._dense_parameters.values())
         return has_dense or bool(self.collect_row_gradients())
 
-    def clear_gradients(self) -> None:
-        for parameter in self._parameters:
+    def _clear_dense_gradients(self) -> None:
+        for parameter in self._local_parameters:
             parameter.grad = None
 
     def collect_gradient(self) -> Gradient:

@@ -42,7 +42,8 @@ class RowCache:
         return self._index.count
 
     def clear(self) -> None:
-        self._index = IdIndex(self._index.count + self._index.count // 4)
+        count = 0 if self._prepared else self._index.count
+        self._index = IdIndex(count + count // 4)
         self._lookups = {}
         self.clear_gradient()
 
@@ -74,7 +75,7 @@ class RowCache:
         self._prepared = _, index, prepared_lookups = ids, IdIndex(2 * len(ids)), {}
         index.insert_keys(ids)
         for item in lookups:
-            if ABSENT not in (positions := index.find_positions(item)):
+            if (positions := index.find_positions(item)).min(initial=0) != ABSENT:
                 prepared_lookups[_get_prefix(item)] = item.copy(), positions
 
     def append_rows(self, ids: Ids) -> None:
@@ -111,7 +112,7 @@ class RowCache:
     def get_gradient(self) -> tuple[Ids, Values]:
         """Return the sorted ids that have a gradient, and its rows. Both may be views."""
         ids = self._index.ids
-        positions = np.flatnonzero(self._has_gradient)
+        positions = self._has_gradient.nonzero()[0]
         if len(positions) == len(ids) and (ids[1:] > ids[:-1]).all():
             return ids, self._gradient[: len(ids)]
         positions = positions[np.argsort(ids[positions], kind="stable")]

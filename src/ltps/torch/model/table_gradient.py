@@ -18,6 +18,12 @@ def has_gradient_hooks(weight: Tensor) -> bool:
         return bool(weight._backward_hooks or weight._post_accumulate_grad_hooks)
 
 
+def requires_gradient(weight: Tensor) -> bool:
+    """Return `weight.requires_grad` without the time of a dispatch on the weight's class."""
+    with torch._C.DisableTorchFunctionSubclass():
+        return weight.requires_grad
+
+
 def track_gradient(
     output: Tensor, weight: Tensor, backpropagate: Callable[[Tensor, bool], Tensor | None]
 ) -> Tensor:
@@ -26,7 +32,7 @@ def track_gradient(
     If `is_observed`, a hook or `autograd.grad` needs the weight's gradient, and the callback
     returns it. Otherwise the callback accumulates it in any way, and returns None.
     """
-    if not (torch.is_grad_enabled() and weight.requires_grad):
+    if not (torch.is_grad_enabled() and requires_gradient(weight)):
         return output
     return _Lookup.apply(output, weight, backpropagate)
 
@@ -57,6 +63,6 @@ class _Lookup(torch.autograd.Function):
             is_observed = has_gradient_hooks(weight)
         except RuntimeError:  # PyTorch raises this for a leaf among the inputs of `autograd.grad`.
             is_selected = is_observed = True
-        if is_selected and weight.requires_grad:
+        if is_selected and requires_gradient(weight):
             weight_gradient = context.backpropagate(gradient, is_observed)
         return gradient if context.needs_input_grad[0] else None, weight_gradient, None

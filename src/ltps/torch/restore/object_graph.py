@@ -20,6 +20,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from ltps.torch.restore.node_group import NodeGroup
 from ltps.torch.restore.object_kinds import (
     ATOM_TYPES,
     KEYED_KINDS,
@@ -120,6 +121,8 @@ class ObjectGraph:
         self._polled = weakref.WeakValueDictionary[int, Node]()
         self._empty: dict[int, Any] = {}
         """Initial containers, such as a module's dicts of hooks, which one call can poll."""
+        self._group: NodeGroup | None = None
+        """Of the polled nodes that are initial and unchanged."""
         self._unread: deque[Node] = deque()
         self._versioned = weakref.WeakSet[Node]()
         self._snapshots = weakref.WeakSet[Snapshot]()
@@ -178,8 +181,7 @@ class ObjectGraph:
             keys = [key for key, item in self._empty.items() if len(item)]
             stale += filter(None, (self.nodes.get(key) for key in keys if self._empty.pop(key)))
         self._polled.update({id(node.value): node for node in stale})
-        polled = filter(None, map(operator.call, self._polled.valuerefs()))
-        stale += [node for node in polled if node.history and self._sign(node) != node.signature]
+        stale += self._list_stale_nodes()
         for node in dict.fromkeys(stale):
             self._read_node(node)
         while self._unread:
@@ -193,6 +195,21 @@ class ObjectGraph:
         self._snapshots.add(snapshot := Snapshot(self._version, self.step, list(active.values())))
         self._discard_contents()
         return snapshot
+
+    def _list_stale_nodes(self) -> list[Node]:
+        polled = list(filter(None, map(operator.call, self._polled.valuerefs())))
+        if self._group and self._group.is_unchanged():
+            polled = [node for node in polled if id(node) not in self._group.node_ids]
+            return [node for node in polled if node.history and self._sign(node) != node.signature]
+        stale, unchanged = [], []
+        for node in polled:
+            if node.history and self._sign(node) != node.signature:
+                stale.append(node)
+            elif node.history and node.is_initial and not node.is_changed:
+                unchanged.append(node)
+        parameters = [node for node in unchanged if id(node.value) in self._parameter_ids]
+        self._group = NodeGroup(unchanged, parameters) if unchanged else None
+        return stale
 
     def find_missed_changes(self) -> list[Node]:
         """Return the nodes with a change that an ordinary poll omits. Any thread may call this."""

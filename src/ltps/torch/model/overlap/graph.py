@@ -30,6 +30,8 @@ class SplitPlan:
     products: list[WeightProduct] = field(default_factory=list)
     inputs: list[GradientEdge] = field(default_factory=list)
     """For `backward(inputs=...)`: selects everything except the weights of `products`."""
+    is_too_small: bool = False
+    """Whether a split would cost more time than it saves."""
 
 
 def plan_split(root: Node, names: Mapping[Tensor, str], row_value_count: int) -> SplitPlan:
@@ -53,8 +55,10 @@ def plan_split(root: Node, names: Mapping[Tensor, str], row_value_count: int) ->
     cost_s = SPLIT_COST_S + PRODUCT_COST_S * len(products) + NODE_COST_S * len(consumers)
     if _MULTIPLY_S * sum(item.multiply_count for item in products.values()) <= cost_s:
         plan.obstacles.append("the linear layers take less time than a split would")
+        plan.is_too_small = True
     elif _ROW_VALUE_S * row_value_count <= cost_s:
         plan.obstacles.append("the rows take less time than a split would")
+        plan.is_too_small = True
     else:
         plan.products = list(products.values())
         # A product's node is selected too, since it may lead to no other leaf.

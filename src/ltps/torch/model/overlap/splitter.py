@@ -16,6 +16,8 @@ from ltps.torch.model.remote_table import RemoteTable
 MIN_TORCH_VERSION, MAX_TORCH_VERSION = (2, 9), (2, 14)
 """The split reads attributes of autograd nodes, which PyTorch does not promise to keep."""
 _MAX_EVENT_STEP_COUNT = 32
+_SMALL_PLAN_REUSE_COUNT = 15
+"""Inspecting a graph takes time too, so one that is too small to split stands for the next ones."""
 
 
 class BackwardSplitter:
@@ -34,6 +36,7 @@ class BackwardSplitter:
         self._event = OverlapMeasured(0, 0, 0.0, [])
         self._logged_step_count = 0
         self._step_obstacles: list[str] | None = None
+        self._reused_plans: list[SplitPlan] = []
 
     def run_backward(
         self,
@@ -101,10 +104,14 @@ class BackwardSplitter:
             return SplitPlan(["the step registers a hook"] if self._logged_step_count else [])
         if loss.grad_fn is None:
             return SplitPlan([])
+        if self._reused_plans:
+            return self._reused_plans.pop()
         row_value_count = sum(table.count_trained_values() for table in self._tables)
         # The dense segment's rows travel during the computation too.
         row_value_count += sum(map(Tensor.numel, self._dense_parameters))
-        return plan_split(loss.grad_fn, self._names, row_value_count)
+        plan = plan_split(loss.grad_fn, self._names, row_value_count)
+        self._reused_plans = [plan] * _SMALL_PLAN_REUSE_COUNT if plan.is_too_small else []
+        return plan
 
 
 def _compute_products(products: list[WeightProduct]) -> None:
