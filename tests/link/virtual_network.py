@@ -19,6 +19,7 @@ ETHERNET_HEADER_SIZE = 14
 TIME_RESOLUTION_S = 250e-6
 STALL_PERIOD_S = 0.037
 REORDERING_DELAY_S = 0.01
+STEAL_PERIOD_S = 4.0
 
 
 @dataclass
@@ -47,6 +48,8 @@ class Conditions:
     """Of each process relative to the previous one."""
     stall_s: float = 0.0
     """The network holds all datagrams for this long, once in every `STALL_PERIOD_S`."""
+    steal_s: float = 0.0
+    """A host is descheduled for this long, on average once in every `STEAL_PERIOD_S`."""
     reordering: float = 0.0
     """The fraction of datagrams that arrive `REORDERING_DELAY_S` late."""
 
@@ -66,6 +69,18 @@ class VirtualProcess:
         self._bursts = []
         self._queued_count = 0
         self._wake_time, self._resume_time = math.inf, 0.0
+        self.steal_end_time = 0.0
+        if network.conditions.steal_s:
+            self._schedule_steal()
+
+    def _schedule_steal(self) -> None:
+        def start_steal():
+            self.block(self._network.conditions.steal_s)
+            self.steal_end_time = self._resume_time
+            self._schedule_steal()
+
+        delay_s = self._network.random.expovariate(1 / STEAL_PERIOD_S)
+        self._scheduler.call_later(delay_s, start_steal)
 
     def add_peer(self, other: "VirtualProcess") -> None:
         self.endpoint.add_peer(other.peer)
@@ -183,6 +198,7 @@ class VirtualNetwork:
                     continue
                 total_s = delay_s + conditions.delay_s + conditions.jitter_s * draw()
                 total_s += self._compute_host_delay(destination.peer, now + total_s)
+                total_s = max(total_s, destination.steal_end_time - now)
                 total_s += max(conditions.stall_s - now % STALL_PERIOD_S, 0)
                 if conditions.reordering and draw() < conditions.reordering:
                     total_s += REORDERING_DELAY_S

@@ -19,9 +19,19 @@ _MIN_RATE = 10_000.0
 _COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
+_REFERENCE_RATE, _MAX_NOISE_WEIGHT = 300e6, 2.0
+_MAX_NOISE_PEAK_S = 0.015
+_NOISE_GAIN, _NOISE_DECAY = 0.25, 0.997
+"""Per sample."""
+_PLATEAU_S, _MIN_PLATEAU_COUNT = 1.0, 20
+"""A long delay that lasts for this time and number of samples is that of a new route."""
 _RATE_GAIN = 0.4
 _DOUBLING_ROUND_COUNT = 16
 """After so many rounds with an empty queue, the rate doubles in each."""
+_OVERFLOW_MEMORY_S, _CAUTIOUS_ROUND_COUNT = 3.0, 128
+"""For this long after an overflow, it takes so many rounds."""
+_MIN_START_SAMPLE_COUNT = 4
+"""The delay of fewer samples may be noise that is not measured yet."""
 _MIN_ROUND_S = 0.001
 _RATE_INTERVAL_S = 0.02
 _MIN_RTT_LIFETIME_S = 10.0
@@ -36,7 +46,31 @@ def _get_target_delay(path: Path) -> float:
     """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
     delay = QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
     noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
-    return max(delay, delay / 2 + noise_s)
+    weight = min(math.sqrt(_REFERENCE_RATE / (path.sender_count * path.rate)), _MAX_NOISE_WEIGHT)
+    return max(delay, delay / 2 + noise_s * weight)
+
+
+@jitable
+def _record_noise(path: Path, queue_delay: float) -> None:
+    difference, path.last_delay = abs(queue_delay - path.last_delay), queue_delay
+    path.jitter += (difference - path.jitter) / 64
+    peak = min(difference - QUEUE_SIZE / (path.sender_count * path.rate), _MAX_NOISE_PEAK_S)
+    path.noise_s = path.noise_s * _NOISE_DECAY + max(peak - path.noise_s, 0.0) * _NOISE_GAIN
+
+
+@jitable
+def _detect_route_change(connection: Connection, path: Path, rtt: float, now: float) -> None:
+    own_delay = QUEUE_SIZE / max(path.max_delivery_rate, _MIN_RATE)
+    if connection.queue_delay < 2 * (own_delay + path.noise_s):
+        connection.plateau_count = 0
+        return
+    if not connection.plateau_count:
+        connection.plateau_time, connection.plateau_rtt = now, rtt
+    connection.plateau_rtt = min(connection.plateau_rtt, rtt)
+    connection.plateau_count += 1
+    if now > connection.plateau_time + _PLATEAU_S and connection.plateau_count > _MIN_PLATEAU_COUNT:
+        connection.min_rtt = connection.next_min_rtt = connection.plateau_rtt
+        connection.plateau_count = 0
 
 
 @jitable
@@ -44,6 +78,18 @@ def _get_min_rate(path: Path) -> float:
     """Return the rate that does not yield to delay. Alone, it cannot build a queue."""
     flow_count = max(path.sender_count, path.local_peer_count)
     return max(_COMPETING_SHARE * path.max_delivery_rate / flow_count, _MIN_RATE)
+
+
+@jitable
+def start_burst(path: Path, packet_size: int, random_fraction: float, now: float) -> None:
+    """Call it whenever there is data to send. It acts only after an idle time."""
+    if now <= path.drain_time + path.network_rtt + _MAX_FEEDBACK_DELAY_S:
+        return
+    if not path.is_starting:
+        # The last burst's end had fewer competitors. An overflow can precede the first mean.
+        path.rate = min(path.rate, path.mean_rate or path.rate)
+    # The first packets of many senders together can exceed the queue, so they are staggered.
+    path.drain_time = now + random_fraction * packet_size / path.rate * (path.sender_count > 1)
 
 
 @jitable
@@ -58,9 +104,6 @@ def get_quantum_size(path: Path) -> float:
 
 @jitable
 def record_packet(path: Path, packet: SentPacket, now: float) -> None:
-    if now > path.drain_time + path.network_rtt + _MAX_FEEDBACK_DELAY_S and not path.is_starting:
-        # The last burst's end had fewer competitors. An overflow can precede the first mean.
-        path.rate = min(path.rate, path.mean_rate or path.rate)
     path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
     packet.predicted_delay = path.drain_time - now - path.correction_sum
     path.limited_s += path.is_limited * packet.packet_size / path.rate
@@ -96,8 +139,8 @@ def record_delays(
     lowest_base = transit - (network_rtt - connection.min_rtt)
     connection.base_transit = min(max(connection.base_transit, lowest_base), transit)
     connection.queue_delay = transit - connection.base_transit
-    path.jitter += (abs(connection.queue_delay - path.last_delay) - path.jitter) / 64
-    path.last_delay = connection.queue_delay
+    _record_noise(path, connection.queue_delay)
+    _detect_route_change(connection, path, network_rtt, now)
     if path.min_rtt == 0:
         path.min_rtt = path.network_rtt = network_rtt
     path.min_rtt += (connection.min_rtt - path.min_rtt) / 4
@@ -108,13 +151,16 @@ def record_delays(
 def _finish_round(path: Path, now: float) -> None:
     delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
     path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * path.jitter
-    is_rate_used = path.is_limited and path.round_sent_size > path.rate * _MIN_ROUND_S / 2
+    duration_s = max(_MIN_ROUND_S / 2, path.network_rtt / 3)
+    is_rate_used = path.is_limited and path.round_sent_size > path.rate * duration_s
     if delay > target or is_rate_used:
         growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
-        path.is_starting &= delay < target
+        path.is_starting &= delay < target or path.round_sample_count < _MIN_START_SAMPLE_COUNT
         path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
         if path.empty_round_count:
-            progress = 1.0 if path.is_starting else path.empty_round_count / _DOUBLING_ROUND_COUNT
+            is_cautious = now < path.overflow_time + _OVERFLOW_MEMORY_S
+            round_count = _CAUTIOUS_ROUND_COUNT if is_cautious else _DOUBLING_ROUND_COUNT
+            progress = 1.0 if path.is_starting else path.empty_round_count / round_count
             growth = max(growth, min(progress**2, 1.0))
         path.rate = min(max(path.rate * (1 + growth), _get_min_rate(path)), path.max_rate)
         path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
@@ -126,14 +172,15 @@ def _finish_round(path: Path, now: float) -> None:
 @jitable
 def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
-    yielding_share = 1 - _get_min_rate(path) / path.rate
-    delay = min(queue_delay, max(queue_delay * yielding_share, 2 * _get_target_delay(path)))
-    if packet.send_time >= path.sample_send_time:
-        error = delay - packet.predicted_delay - path.correction_sum
-        correction = min(error, error / 2)  # Noise only ever adds delay.
-        path.drain_time += correction
-        path.correction_sum += correction
-        path.sample_send_time = packet.send_time
+    if packet.send_time < path.sample_send_time:  # It was overtaken, so not by a shared queue.
+        return
+    yielding_share, delay = 1 - _get_min_rate(path) / path.rate, max(queue_delay - path.noise_s, 0)
+    delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
+    error = delay - packet.predicted_delay - path.correction_sum
+    correction = min(error, error / 2)  # Noise only ever adds delay.
+    path.drain_time += correction
+    path.correction_sum += correction
+    path.sample_send_time = packet.send_time
     path.round_start_time = min(path.round_start_time, now)  # The first sample defines the base.
     path.round_sample_count += 1
     path.round_delay_sum += delay

@@ -44,13 +44,13 @@ def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
 
 
 @jitable
-def _handle_excess_loss(path: Path) -> None:
+def _handle_excess_loss(path: Path, now: float) -> None:
     loss_rate = get_loss_rate(path.suspect_losses)
     is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
     if is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE:
         path.losses.total, path.losses.lost = path.suspect_losses.total, path.suspect_losses.lost
         path.random_loss_rate, path.scale_step = loss_rate, _MAX_SCALE_STEP
-        path.scale_limit = 1.0
+        path.scale_limit, path.overflow_time = 1.0, -math.inf
         return
     path.queue_scale = max(path.queue_scale * _REDUCTION_FACTOR, MIN_QUEUE_SCALE)
     if path.is_inter_site:  # Half of a short queue is left to bursts and to TCP.
@@ -59,6 +59,7 @@ def _handle_excess_loss(path: Path) -> None:
     factor = 1 - min(loss_rate - path.random_loss_rate, 0.5)
     path.rate, path.max_delivery_rate = path.rate * factor, path.max_delivery_rate * factor
     path.scale_step, path.empty_round_count, path.is_starting = 0.0, 0, False
+    path.overflow_time = now
 
 
 @jitable
@@ -83,7 +84,7 @@ def record_losses(path: Path, total: int, lost_count: int, send_time: float, now
         weight = lost_count / path.suspect_losses.lost
         path.loss_delay += (path.last_delay - path.loss_delay) * min(weight, 1.0)
     if path.excess_loss_count > alarm_count:
-        _handle_excess_loss(path)
+        _handle_excess_loss(path, now)
         path.excess_loss_count, path.reduction_time = 0.0, now
     if path.excess_loss_count <= 0:
         path.excess_loss_count = path.suspect_losses.total = path.suspect_losses.lost = 0.0

@@ -11,6 +11,7 @@ import math
 
 from ltps.link.compilation import Words, jitable
 from ltps.link.protocol import state
+from ltps.link.protocol.congestion import INITIAL_LINK_RATE
 from ltps.link.protocol.payload_queue import fit_payloads
 from ltps.link.protocol.state import Connection, Core, PathMtu
 from ltps.link.protocol.wire import BASE_MTU, get_body_size
@@ -29,7 +30,7 @@ _MIN_ROUND_S = 0.001
 @jitable
 def _start_test(core: Core, connection: Connection, tested_mtu: int) -> None:
     mtu = connection.mtu
-    mtu.tested_mtu, mtu.probe_number, mtu.round_time = tested_mtu, 0, -math.inf
+    mtu.tested_mtu, mtu.probe_number = tested_mtu, 0
     mtu.failure_count, mtu.backoff_count = 0.0, 0
     state.activate_connection(core, connection)
 
@@ -94,7 +95,8 @@ def is_awaiting_ack(mtu: PathMtu) -> bool:
 def get_round_time(connection: Connection) -> float:
     mtu = connection.mtu
     is_ready = mtu.tested_mtu and connection.has_contact and not is_awaiting_ack(mtu)
-    return mtu.round_time if is_ready else math.inf
+    time = mtu.round_time if mtu.probe_number else state.view_path(connection.path).mtu_probe_time
+    return time if is_ready else math.inf
 
 
 @jitable
@@ -120,6 +122,9 @@ def start_round(core: Core, connection: Connection, now: float) -> None:
     mtu = connection.mtu
     if mtu.probe_number:
         _record_failure(core, connection)
+    else:
+        path = state.view_path(connection.path)
+        path.mtu_probe_time = now + mtu.tested_mtu * path.sender_count / INITIAL_LINK_RATE
     filler_count = math.ceil(_FILLER_SIZE_FACTOR * mtu.tested_mtu / _MTUS[0])
     is_congested = mtu.backoff_count > 1 and mtu.filler_count > 0  # Fillers add to the congestion.
     mtu.filler_count = filler_count if mtu.failure_count and not is_congested else 0

@@ -240,6 +240,8 @@ def _select_connection(core: Core, now: float) -> tuple[int, int, float]:
         if payload and recovery.is_responsive(connection):
             outgoing, serial = state.view_outgoing(payload), connection.service_serial
             room = congestion.get_window(connection, path) - connection.in_flight_size
+            fraction = (core.source_words[0] + core.sent_count * 40503) % 65536 / 65536
+            congestion.start_burst(path, outgoing.chunk_size, fraction, now)
             rank, send_time = outgoing.rank, congestion.get_send_time(path)
             if outgoing.priority == state.CONTROL_RANK and outgoing.chunk_count == 1:
                 room, send_time = room + _CONTROL_WINDOW_SIZE, now

@@ -83,6 +83,10 @@ class Path(Record):
     last_delay: float
     jitter: float
     """The mean difference between consecutive queueing delays."""
+    noise_s: float
+    """The recent peak of those differences, beyond what the senders' own queue explains."""
+    mtu_probe_time: float = -math.inf
+    """No test of an MTU starts before this time."""
     round_start_time: float = math.inf
     round_sample_count: int
     round_delay_sum: float
@@ -104,6 +108,7 @@ class Path(Record):
     scale_limit: float = 1.0
     """Applies only below 1."""
     reduction_time: float = -math.inf
+    overflow_time: float = -math.inf
     losses: LossCounts
     random_loss_rate: float = 0.25
     excess_loss_count: float
@@ -267,6 +272,10 @@ class Connection(Record):
     base_transit: float = math.inf
     """The one-way delay without queueing, plus the offset between the clocks."""
     queue_delay: float
+    plateau_time: float
+    plateau_rtt: float = math.inf
+    plateau_count: int
+    """The start, the minimum and the size of a series of samples that all had a long delay."""
     received_ack_number: int
     highest_acked: int
     suspect_size: int
