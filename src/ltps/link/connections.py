@@ -49,6 +49,12 @@ def copy_partial_payload(connection: Any, tag: int) -> PartialPayload | None:
     return None
 
 
+def _create_paths(rate: float) -> np.ndarray:
+    paths = state.Path.create_array(state.LANE_COUNT)
+    paths["rate"], paths["is_bulk"][state.BULK_LANE] = rate, True
+    return paths
+
+
 class ConnectionTable:
     """Owns the record of `state.Core`."""
 
@@ -87,7 +93,7 @@ class ConnectionTable:
     def create_connection(self, peer_id: PeerId, path: np.ndarray, socket_address: int) -> Any:
         """The caller keeps the record and `path` alive until `kernels.close_connection`."""
         records = state.Connection.create_array(1)
-        connection, source_word = records[0], wire.split_peer_id(peer_id)[0]
+        connection, source_word = records[0], wire.split_peer_id(peer_id)[0] & wire.SOURCE_MASK
         connection["address"], connection["path"] = records.ctypes.data, path.ctypes.data
         connection["source_word"], connection["socket_address"] = source_word, socket_address
         connection["is_discovery"] = peer_id == wire.UNKNOWN_PEER_ID
@@ -100,18 +106,15 @@ class ConnectionTable:
         return connection
 
     def create_local_path(self) -> np.ndarray:
-        records = state.Path.create_array(1)
-        records["rate"] = congestion.INITIAL_LOCAL_RATE
-        return records
+        return _create_paths(congestion.INITIAL_LOCAL_RATE)
 
     def find_site_path(self, site: str) -> np.ndarray:
         """Return the path that all peers of another site share."""
         if site not in self._site_paths:
-            self._site_paths[site] = state.Path.create_array(1)
-            path, cluster = self._site_paths[site][0], self._config.cluster
+            cluster, rate_mbit = self._config.cluster, self._config.transport.site_rate_mbit
             worker_count = 0 if self._config.sync.aggregation else cluster.worker_count
             count = math.ceil((cluster.get_server_count() + worker_count) / len(cluster.sites))
-            path.is_inter_site = True
-            path.sender_count, path.rate = count, congestion.INITIAL_LINK_RATE / count
-            path.max_rate = (self._config.transport.site_rate_mbit or math.inf) * 125e3 / count
+            paths = self._site_paths[site] = _create_paths(congestion.INITIAL_LINK_RATE / count)
+            paths["is_inter_site"], paths["sender_count"] = True, count
+            paths["max_rate"] = (rate_mbit or math.inf) * 125e3 / count
         return self._site_paths[site]

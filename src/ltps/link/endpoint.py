@@ -268,7 +268,7 @@ class Endpoint:
             acknowledged_datagrams_by_site=dict(site_counts["acked_count"]),
             lost_datagrams_by_site=dict(site_counts["lost_count"]),
             max_rtt_ms=1e3 * max((rtt for rtt in rtts if rtt < math.inf), default=0.0),
-            rate_limited_s=max((item.path["limited_s"].item() for item in remotes), default=0.0),
+            rate_limited_s=max((item.path["limited_s"].item(0) for item in remotes), default=0.0),
             recovered_chunk_count=int(core["recovered_count"]),
             unknown_source_count=int(core["unknown_count"]) + self._unknown_count,
         )

@@ -9,6 +9,7 @@ Random loss changes nothing. journal/flow-transport.md has the measurements.
 import math
 
 from ltps.link.compilation import jitable
+from ltps.link.protocol.fairness import take_rate_factor
 from ltps.link.protocol.overflow import QUEUE_SIZE, grow_queue_scale
 from ltps.link.protocol.state import Connection, Path, SentPacket
 
@@ -18,6 +19,8 @@ INITIAL_LOCAL_RATE = 20e6
 _MIN_RATE = 10_000.0
 _COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
+_BULK_SHARE, _MIN_BULK_DELAY_S = 0.2, 0.0005
+"""Bulk data yields to other senders through a lower target, if noise lets it see their queue."""
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
 _REFERENCE_RATE, _MAX_NOISE_WEIGHT = 300e6, 2.0
 _MAX_NOISE_PEAK_S = 0.015
@@ -47,7 +50,8 @@ def _get_target_delay(path: Path) -> float:
     delay = QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
     noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
     weight = min(math.sqrt(_REFERENCE_RATE / (path.sender_count * path.rate)), _MAX_NOISE_WEIGHT)
-    return max(delay, delay / 2 + noise_s * weight)
+    delay = max(delay, delay / 2 + noise_s * weight)
+    return min(delay, _BULK_SHARE * delay + _MIN_BULK_DELAY_S) if path.is_bulk else delay
 
 
 @jitable
@@ -77,7 +81,8 @@ def _detect_route_change(connection: Connection, path: Path, rtt: float, now: fl
 def _get_min_rate(path: Path) -> float:
     """Return the rate that does not yield to delay. Alone, it cannot build a queue."""
     flow_count = max(path.sender_count, path.local_peer_count)
-    return max(_COMPETING_SHARE * path.max_delivery_rate / flow_count, _MIN_RATE)
+    share = _COMPETING_SHARE * (_BULK_SHARE if path.is_bulk else 1.0)
+    return max(share * path.max_delivery_rate / flow_count, _MIN_RATE)
 
 
 @jitable
@@ -153,6 +158,7 @@ def _finish_round(path: Path, now: float) -> None:
     path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * path.jitter
     duration_s = max(_MIN_ROUND_S / 2, path.network_rtt / 3)
     is_rate_used = path.is_limited and path.round_sent_size > path.rate * duration_s
+    factor = take_rate_factor(path)
     if delay > target or is_rate_used:
         growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
         path.is_starting &= delay < target or path.round_sample_count < _MIN_START_SAMPLE_COUNT
@@ -162,7 +168,7 @@ def _finish_round(path: Path, now: float) -> None:
             round_count = _CAUTIOUS_ROUND_COUNT if is_cautious else _DOUBLING_ROUND_COUNT
             progress = 1.0 if path.is_starting else path.empty_round_count / round_count
             growth = max(growth, min(progress**2, 1.0))
-        path.rate = min(max(path.rate * (1 + growth), _get_min_rate(path)), path.max_rate)
+        path.rate = min(max(path.rate * factor * (1 + growth), _get_min_rate(path)), path.max_rate)
         path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
     grow_queue_scale(path)
     path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
@@ -172,8 +178,6 @@ def _finish_round(path: Path, now: float) -> None:
 @jitable
 def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
-    if packet.send_time < path.sample_send_time:  # It was overtaken, so not by a shared queue.
-        return
     yielding_share, delay = 1 - _get_min_rate(path) / path.rate, max(queue_delay - path.noise_s, 0)
     delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
     error = delay - packet.predicted_delay - path.correction_sum

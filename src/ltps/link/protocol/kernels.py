@@ -95,8 +95,10 @@ def close_connection(core_address: int, address: int) -> None:
     """Finish its payloads in both directions, and remove every reference to it."""
     core, connection = view_core(core_address), view_connection(address)
     state.lock_core(core)
-    while connection.first_payload:
-        payload_queue.finish_payload(core, connection, view_outgoing(connection.first_payload))
+    for index in range(state.LANE_COUNT):
+        lane = connection.lanes[index]
+        while lane.first_payload:
+            payload_queue.finish_payload(core, connection, view_outgoing(lane.first_payload))
     for slot in range(SLOT_COUNT):
         if connection.outgoing[slot]:
             payload_queue.finish_payload(core, connection, view_outgoing(connection.outgoing[slot]))

@@ -21,13 +21,13 @@ def _precedes(first: Outgoing, second: Outgoing) -> bool:
 def dequeue_payload(connection: Connection, payload: Outgoing) -> None:
     if payload.rank == NOT_QUEUED:
         return
-    payload.rank = NOT_QUEUED
-    if connection.last_inserted == payload.address:
-        connection.last_inserted = 0
-    if connection.first_payload == payload.address:
-        connection.first_payload = payload.next_payload
+    payload.rank, lane = NOT_QUEUED, connection.lanes[payload.lane]
+    if lane.last_inserted == payload.address:
+        lane.last_inserted = 0
+    if lane.first_payload == payload.address:
+        lane.first_payload = payload.next_payload
         return
-    previous = view_outgoing(connection.first_payload)
+    previous = view_outgoing(lane.first_payload)
     while previous.next_payload != payload.address:
         previous = view_outgoing(previous.next_payload)
     previous.next_payload = payload.next_payload
@@ -38,16 +38,17 @@ def enqueue_payload(connection: Connection, payload: Outgoing, rank: int) -> Non
     if payload.rank == rank:
         return
     dequeue_payload(connection, payload)
-    payload.rank, previous, following = rank, 0, connection.first_payload
-    if connection.last_inserted and _precedes(view_outgoing(connection.last_inserted), payload):
-        following = connection.last_inserted
+    lane = connection.lanes[payload.lane]
+    payload.rank, previous, following = rank, 0, lane.first_payload
+    if lane.last_inserted and _precedes(view_outgoing(lane.last_inserted), payload):
+        following = lane.last_inserted
     while following and _precedes(view_outgoing(following), payload):
         previous, following = following, view_outgoing(following).next_payload
-    payload.next_payload, connection.last_inserted = following, payload.address
+    payload.next_payload, lane.last_inserted = following, payload.address
     if previous:
         view_outgoing(previous).next_payload = payload.address
     else:
-        connection.first_payload = payload.address
+        lane.first_payload = payload.address
 
 
 @jitable
@@ -71,6 +72,7 @@ def create_payload(
     payload.address, payload.serial, payload.tag, payload.data = address, serial, tag, data
     payload.payload_size, payload.chunk_size, payload.chunk_count = size, chunk_size, chunk_count
     payload.priority, payload.rank, payload.slot = priority, NOT_QUEUED, NO_SLOT
+    payload.lane = state.BULK_LANE if priority == state.BULK_RANK else state.MAIN_LANE
     payload.incomplete_group_count, payload.reference_count = group_count, 1
     if tag < 0:
         core.message_count += 1
@@ -118,11 +120,12 @@ def fit_payloads(core: Core, connection: Connection) -> None:
     for slot in range(SLOT_COUNT):
         if connection.outgoing[slot]:
             _fit_payload(core, connection, view_outgoing(connection.outgoing[slot]))
-    address = connection.first_payload
-    while address:
-        payload = view_outgoing(address)
-        address = payload.next_payload
-        _fit_payload(core, connection, payload)
+    for lane in range(state.LANE_COUNT):
+        address = connection.lanes[lane].first_payload
+        while address:
+            payload = view_outgoing(address)
+            address = payload.next_payload
+            _fit_payload(core, connection, payload)
 
 
 @jitable
@@ -137,9 +140,9 @@ def finish_payload(core: Core, connection: Connection, payload: Outgoing) -> Non
 
 
 @jitable
-def find_sendable_payload(connection: Connection) -> int:
+def find_sendable_payload(connection: Connection, lane: int) -> int:
     """Return the first payload of the queue that has a slot or can get one, or 0."""
-    address = connection.first_payload
+    address = connection.lanes[lane].first_payload
     if connection.used_slot_count == SLOT_COUNT:
         while address and view_outgoing(address).slot == NO_SLOT:
             address = view_outgoing(address).next_payload

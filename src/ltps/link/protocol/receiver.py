@@ -4,7 +4,7 @@ import math
 
 from ltps.link.compilation import Bytes, Words, jitable
 from ltps.link.native import aegis_decrypt
-from ltps.link.protocol import path_mtu, state, wire
+from ltps.link.protocol import fairness, path_mtu, state, wire
 from ltps.link.protocol.parity import decode_group, store_parity
 from ltps.link.protocol.recovery import handle_ack
 from ltps.link.protocol.state import (
@@ -247,6 +247,11 @@ def _accept_datagram(
         _schedule_ack(core, connection, number, ack_time)
         if header[1] >= 0 or descriptor & wire.SIZE_MASK > body_size:  # Not a small message.
             _count_sender(core, connection, now)
+        rate_code = header[0] >> wire.RATE_SHIFT & 0xFF
+        if rate_code:
+            lane = connection.incoming_lane = state.BULK_LANE if header[1] < 0 else state.MAIN_LANE
+            mean = state.get_incoming_rates(core, connection, lane)
+            fairness.record_rate_code(mean, rate_code, size, now)
     return True
 
 
@@ -257,7 +262,7 @@ def receive_datagram(core: Core, data: int, size: int, arrival_time: float, now:
         core.rejected_count += 1
         return
     header, is_known = state.view_words(data, 3), False
-    source_word, kind = header[0] & wire.LOW_BITS, wire.get_kind(header[2])
+    source_word, kind = header[0] & wire.SOURCE_MASK, wire.get_kind(header[2])
     address = 0 if kind == wire.DISCOVERY else core.buckets[source_word % state.BUCKET_COUNT]
     while address:
         connection = state.view_connection(address)

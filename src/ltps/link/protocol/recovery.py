@@ -3,7 +3,7 @@
 import math
 
 from ltps.link.compilation import Words, jitable
-from ltps.link.protocol import congestion, overflow, path_mtu, state, wire
+from ltps.link.protocol import congestion, fairness, overflow, path_mtu, state, wire
 from ltps.link.protocol.payload_queue import (
     enqueue_payload,
     finish_payload,
@@ -44,7 +44,7 @@ def is_responsive(connection: Connection) -> bool:
 
 @jitable
 def get_probe_time(connection: Connection) -> float:
-    has_work = connection.first_payload != 0 or connection.mtu.tested_mtu != 0
+    has_work = state.has_queued_payloads(connection) or connection.mtu.tested_mtu != 0
     is_waiting = connection.in_flight_size != 0 or path_mtu.is_awaiting_ack(connection.mtu)
     if not (
         is_waiting or connection.verification_count or (has_work and not is_responsive(connection))
@@ -64,6 +64,7 @@ def _resolve_packet(core: Core, connection: Connection, packet: SentPacket, is_a
     group = state.view_group(payload, index)
     if not packet.is_lost:
         connection.in_flight_size -= packet.packet_size
+        connection.lanes[payload.lane].in_flight_size -= packet.packet_size
         group.in_flight_count -= 1
     if payload.is_finished:
         return
@@ -139,14 +140,43 @@ def record_probe(core: Core, connection: Connection, now: float) -> int:
 
 
 @jitable
+def _is_own_path(connection: Connection, address: int) -> bool:
+    """A packet's path is freed when its connection joins a site's path."""
+    return address in (connection.path, connection.path + state.PATH_RECORD_SIZE)
+
+
+@jitable
+def _record_packets(
+    connection: Connection,
+    path_address: int,
+    acked_size: int,
+    acked_count: int,
+    lost_count: int,
+    send_time: float,
+    now: float,
+) -> None:
+    """Count a run of resolved packets of one path. The last was sent at `send_time`."""
+    connection.lost_count += lost_count
+    if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
+        return  # An outage is not a loss rate.
+    if acked_count + lost_count and _is_own_path(connection, path_address):
+        path = view_path(path_address)
+        overflow.record_losses(path, acked_count + lost_count, lost_count, send_time, now)
+        congestion.record_delivery(path, acked_size, now)
+
+
+@jitable
 def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: float) -> None:
     """Resolve the packets up to the highest acknowledged one. A timer passes an empty `bitmap`."""
     highest, previous, address = connection.highest_acked, 0, connection.first_packet
     acked_size = acked_count = lost_count = max_acked_size = max_lost_size = 0
     has_acked_segment = has_lost_segment = False
-    send_time, connection.loss_time = -math.inf, math.inf
+    send_time, connection.loss_time, path_address = -math.inf, math.inf, 0
     while address and view_packet(address).number <= highest:
         packet = view_packet(address)
+        if packet.path != path_address:
+            _record_packets(connection, path_address, acked_size, acked_count, lost_count, send_time, now)
+            path_address, acked_size, acked_count, lost_count = packet.path, 0, 0, 0
         following = packet.next_packet
         is_acked = state.is_packet_acked(bitmap, highest, packet.number)
         packet.overtaken_time = min(packet.overtaken_time, now)
@@ -180,24 +210,19 @@ def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: floa
 
     _check_segmentation(connection, has_acked_segment, has_lost_segment, now)
     path_mtu.check_packet_sizes(core, connection, max_acked_size, max_lost_size)
-    connection.lost_count += lost_count
-    if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
-        lost_count = 0  # An outage is not a loss rate.
-    if acked_count + lost_count:
-        path = view_path(connection.path)
-        overflow.record_losses(path, acked_count + lost_count, lost_count, send_time, now)
-        congestion.record_delivery(path, acked_size, now)
+    _record_packets(connection, path_address, acked_size, acked_count, lost_count, send_time, now)
 
 
 @jitable
 def handle_ack(
     core: Core, connection: Connection, highest: int, body: Words, arrival_time: float, now: float
 ) -> None:
-    path, word = view_path(connection.path), body[wire.RECEIVER_WORD]
+    word, path = body[wire.RECEIVER_WORD], view_path(connection.path)
     connection.receive_budget = max(word >> wire.BUDGET_SHIFT, 1) << 10
-    if not path.is_inter_site:
-        path.local_peer_count = max(core.sender_count, core.previous_sender_count)
-        path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
+    for lane in range(0 if path.is_inter_site else state.LANE_COUNT):
+        local_path = view_path(connection.path + lane * state.PATH_RECORD_SIZE)
+        local_path.local_peer_count = max(core.sender_count, core.previous_sender_count)
+        local_path.sender_count = max(word >> wire.SENDER_COUNT_SHIFT & wire.MAX_SENDER_COUNT, 1)
     address = connection.first_packet
     while address and view_packet(address).number < highest:
         address = view_packet(address).next_packet
@@ -212,10 +237,14 @@ def handle_ack(
         send_time = view_packet(address).send_time
     if highest > connection.highest_acked and send_time <= arrival_time:
         rtt, hold_s = arrival_time - send_time, (word & wire.MAX_HOLD_US) * 1e-6
-        transit = body[wire.ARRIVAL_WORD] * 1e-9 - send_time
+        transit = (body[wire.ARRIVAL_WORD] & ~wire.MEAN_CODE_MASK) * 1e-9 - send_time
+        has_path = is_symbol and _is_own_path(connection, view_packet(address).path)
+        path = view_path(view_packet(address).path) if has_path else path
         congestion.record_delays(connection, path, rtt, hold_s, transit, now)
-        if is_symbol and view_packet(address).path == connection.path:
-            congestion.correct_prediction(path, view_packet(address), connection.queue_delay, now)
+        if has_path and send_time >= path.sample_send_time:  # No shared queue reorders packets.
+            packet, mean_code = view_packet(address), body[wire.ARRIVAL_WORD] & wire.MEAN_CODE_MASK
+            fairness.record_mean_code(path, mean_code, packet.rate_code)
+            congestion.correct_prediction(path, packet, connection.queue_delay, now)
     connection.highest_acked = highest
     resolve_packets(core, connection, body[wire.BITMAP_WORD :], now)
     path_mtu.handle_ack(core, connection, body[wire.BITMAP_WORD :])

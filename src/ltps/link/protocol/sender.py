@@ -4,7 +4,7 @@ import math
 
 from ltps.link.compilation import jitable
 from ltps.link.native import aegis_encrypt
-from ltps.link.protocol import congestion, path_mtu, payload_queue, recovery, state, wire
+from ltps.link.protocol import congestion, fairness, path_mtu, payload_queue, recovery, state, wire
 from ltps.link.protocol.overflow import get_loss_rate
 from ltps.link.protocol.parity import encode_parity
 from ltps.link.protocol.payload_queue import NO_SYMBOL
@@ -13,6 +13,8 @@ from ltps.link.protocol.state import (
     Core,
     Datagram,
     Outgoing,
+    Path,
+    SentPacket,
     view_connection,
     view_path,
 )
@@ -23,6 +25,10 @@ _MAX_LOSS_RATE = 0.4
 """Bounds the parity."""
 _MIN_LOSS_RATE = 0.001
 _ACK_INTERVAL_S = 0.0005
+_BUSY_MARGIN_S = 0.002
+_BUSY_BULK_SHARE, _MAX_BULK_CREDIT = 0.04, 32768
+"""While payloads use a path, bulk data gets this share of their bytes."""
+_BUSY_BUDGET_SHARE = 0.25
 _CONTROL_WINDOW_SIZE = 8192
 """Control messages of one chunk bypass the pacer, and may exceed the window by this much."""
 
@@ -74,7 +80,10 @@ def _send_ack(core: Core, connection: Connection, now: float) -> None:
     hold_us = min(int(max(now - connection.highest_arrival_time, 0.0) * 1e6), wire.MAX_HOLD_US)
     count = min(max(core.sender_count, core.previous_sender_count, 1), wire.MAX_SENDER_COUNT)
     budget = core.receive_capacity // count >> 10 << wire.BUDGET_SHIFT
-    body[wire.ARRIVAL_WORD] = int(connection.highest_arrival_time * 1e9)
+    rates = state.get_incoming_rates(core, connection, connection.incoming_lane)
+    mean_code = fairness.get_mean_code(rates)
+    arrival_ns = int(connection.highest_arrival_time * 1e9)
+    body[wire.ARRIVAL_WORD] = arrival_ns & ~wire.MEAN_CODE_MASK | mean_code
     body[wire.RECEIVER_WORD] = hold_us | count << wire.SENDER_COUNT_SHIFT | budget
     connection.ack_time = math.inf
     for index in range(word_count):
@@ -135,6 +144,34 @@ def _send_unreliable(core: Core, connection: Connection) -> None:
 
 
 @jitable
+def _get_path_address(connection: Connection, lane: int, now: float) -> int:
+    """While payloads use the path, bulk data is paced together with them."""
+    is_separate = lane == state.BULK_LANE and now >= view_path(connection.path).busy_time
+    return connection.path + is_separate * state.PATH_RECORD_SIZE
+
+
+@jitable
+def _get_window(connection: Connection, lane: int, path: Path) -> float:
+    is_yielding = lane == state.BULK_LANE and connection.payload_count > 0
+    return congestion.get_window(connection, path) * (_BUSY_BUDGET_SHARE if is_yielding else 1.0)
+
+
+@jitable
+def _charge_path(connection: Connection, payload: Outgoing, packet: SentPacket, now: float) -> None:
+    packet.path = _get_path_address(connection, payload.lane, now)
+    path = view_path(packet.path)
+    congestion.record_packet(path, packet, now)
+    if payload.tag >= 0 or path.is_bulk:
+        packet.rate_code = fairness.encode_rate(path.rate)
+    if payload.tag >= 0:
+        path.busy_time = path.drain_time + path.network_rtt + _BUSY_MARGIN_S
+        credit = path.bulk_credit + _BUSY_BULK_SHARE * packet.packet_size
+        path.bulk_credit = min(credit, _MAX_BULK_CREDIT)
+    elif payload.lane == state.BULK_LANE and not path.is_bulk:
+        path.bulk_credit -= packet.packet_size
+
+
+@jitable
 def _add_symbol(
     core: Core, connection: Connection, payload: Outgoing, index: int, is_repair: bool, now: float
 ) -> None:
@@ -159,30 +196,37 @@ def _add_symbol(
     packet = state.view_packet(address)
     packet.number, packet.payload, packet.symbol_index = number, payload.address, index
     packet.packet_size, packet.send_time = size + wire.PACKET_OVERHEAD, now
-    packet.overtaken_time, packet.path = math.inf, connection.path
-    congestion.record_packet(view_path(connection.path), packet, now)
+    packet.overtaken_time = math.inf
+    _charge_path(connection, payload, packet, now)
+    source_word = core.source_words[0] & wire.SOURCE_MASK | packet.rate_code << wire.RATE_SHIFT
+    state.view_words(datagram.data, 1)[0] = source_word | number << 32
     if connection.last_packet:
         state.view_packet(connection.last_packet).next_packet = address
     else:
         connection.first_packet = address
     connection.last_packet, connection.send_time = address, now
     connection.in_flight_size += packet.packet_size
+    connection.lanes[payload.lane].in_flight_size += packet.packet_size
     payload.reference_count += 1
     state.view_group(payload, payload_queue.get_group_index(payload, index)).in_flight_count += 1
 
 
 @jitable
-def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> None:
+def _send_quantum(core: Core, connection: Connection, lane_index: int, now: float) -> None:
     """Send symbols of one rank, and request an acknowledgment with the last."""
-    path, start, start_size = view_path(connection.path), core.output_count, core.output_size
+    lane, start, start_size = connection.lanes[lane_index], core.output_count, core.output_size
+    rank = state.view_outgoing(payload_queue.find_sendable_payload(connection, lane_index)).rank
+    path = view_path(_get_path_address(connection, lane_index, now))
     loss_rate = min(get_loss_rate(path.losses), _MAX_LOSS_RATE)
     is_lossy = loss_rate > _MIN_LOSS_RATE
     has_parity = is_lossy and core.has_error_correction and rank != state.BULK_RANK
-    window = congestion.get_window(connection, path)
-    room = window - connection.in_flight_size
+    window = _get_window(connection, lane_index, path)
+    room = window - lane.in_flight_size
+    if lane_index == state.BULK_LANE and not path.is_bulk:
+        room = min(room, path.bulk_credit)
     quantum_size, previous_packet = max(min(congestion.get_quantum_size(path), room), 1.0), 0
     while True:
-        address = payload_queue.find_sendable_payload(connection)
+        address = payload_queue.find_sendable_payload(connection, lane_index)
         if not address:
             break
         payload, size = state.view_outgoing(address), core.output_size - start_size
@@ -214,43 +258,58 @@ def _send_quantum(core: Core, connection: Connection, rank: int, now: float) -> 
             payload_queue.dequeue_payload(connection, payload)
     if core.output_count == start:
         return
-    is_last = (
-        connection.first_payload == 0 or state.view_outgoing(connection.first_payload).rank != rank
-    )
-    if is_last or now >= connection.request_time or 2 * connection.in_flight_size > window:
+    is_last = lane.first_payload == 0 or state.view_outgoing(lane.first_payload).rank != rank
+    if is_last or now >= connection.request_time or 2 * lane.in_flight_size > window:
         state.view_words(core.output[core.output_count - 1].data, 3)[2] |= wire.ACK_REQUEST_FLAG
         connection.request_time = now + _ACK_INTERVAL_S
     for index in range(start, core.output_count):
         _encrypt_datagram(core, connection, core.output[index])
-    if is_lossy and not has_parity and not connection.first_payload:
+    if is_lossy and not has_parity and not lane.first_payload:
         _send_probes(core, connection, 1, 0, now)  # Its acknowledgment reveals a lost tail.
     core.service_serial = connection.service_serial = core.service_serial + 1
 
 
 @jitable
-def _select_connection(core: Core, now: float) -> tuple[int, int, float]:
-    """Return the connection that sends next, or 0, and its rank; and the time of the next timer."""
-    selected = selected_rank = selected_serial = 0
+def _plan_lane(core: Core, connection: Connection, lane: int, now: float) -> tuple[int, float]:
+    """Return the rank of what the lane sends next, and when it may, which can be infinity."""
+    address = payload_queue.find_sendable_payload(connection, lane)
+    if not address or not recovery.is_responsive(connection):
+        return 0, math.inf
+    payload, path = state.view_outgoing(address), view_path(_get_path_address(connection, lane, now))
+    rank, room = payload.rank, _get_window(connection, lane, path) - connection.lanes[lane].in_flight_size
+    if payload.priority == state.CONTROL_RANK and payload.chunk_count == 1:
+        return rank, now if room + _CONTROL_WINDOW_SIZE > 0 else math.inf
+    if room <= 0:
+        return rank, math.inf
+    if lane == state.BULK_LANE and not path.is_bulk:
+        if path.bulk_credit <= 0:
+            return rank, path.busy_time
+        rank = state.FIRST_PAYLOAD_RANK
+    random_fraction = (core.source_words[0] + core.sent_count * 40503) % 65536 / 65536
+    congestion.start_burst(path, payload.chunk_size, random_fraction, now)
+    send_time = congestion.get_send_time(path)
+    path.is_limited |= send_time > now
+    return rank, send_time
+
+
+@jitable
+def _select_lane(core: Core, now: float) -> tuple[int, int, float]:
+    """Return the connection that sends next, or 0, and its lane; and the time of the next timer."""
+    selected = selected_lane = selected_rank = selected_serial = 0
     address, timer = core.first_active, math.inf
     while address:
         connection = view_connection(address)
-        path, payload = view_path(connection.path), payload_queue.find_sendable_payload(connection)
         timer = min(timer, connection.ack_time, connection.loss_time)
         timer = min(timer, recovery.get_probe_time(connection), path_mtu.get_round_time(connection))
-        if payload and recovery.is_responsive(connection):
-            outgoing, serial = state.view_outgoing(payload), connection.service_serial
-            room = congestion.get_window(connection, path) - connection.in_flight_size
-            fraction = (core.source_words[0] + core.sent_count * 40503) % 65536 / 65536
-            congestion.start_burst(path, outgoing.chunk_size, fraction, now)
-            rank, send_time = outgoing.rank, congestion.get_send_time(path)
-            if outgoing.priority == state.CONTROL_RANK and outgoing.chunk_count == 1:
-                room, send_time = room + _CONTROL_WINDOW_SIZE, now
-            if room > 0 and send_time > now:
-                path.is_limited, timer = True, min(timer, send_time)
-            elif room > 0 and (not selected or (rank, serial) < (selected_rank, selected_serial)):
-                selected, selected_rank, selected_serial = address, rank, serial
+        for lane in range(state.LANE_COUNT):
+            rank, send_time = _plan_lane(core, connection, lane, now)
+            serial = connection.service_serial
+            if send_time > now:
+                timer = min(timer, send_time)
+            elif not selected or (rank, serial) < (selected_rank, selected_serial):
+                selected, selected_lane, selected_rank, selected_serial = address, lane, rank, serial
         address = connection.next_active
-    return selected, selected_rank, timer
+    return selected, selected_lane, timer
 
 
 @jitable
@@ -264,7 +323,7 @@ def deactivate_connection(core: Core, previous: int, connection: Connection) -> 
 
 @jitable
 def _has_work(connection: Connection) -> bool:
-    has_data = connection.first_payload | connection.first_unreliable | connection.in_flight_size
+    has_data = state.has_queued_payloads(connection) | connection.first_unreliable | connection.in_flight_size
     has_probes = connection.mtu.tested_mtu | connection.verification_count
     return has_data | has_probes != 0 or connection.ack_time < math.inf
 
@@ -292,8 +351,8 @@ def fill_output(core: Core, now: float) -> float:
             deactivate_connection(core, previous, connection)
         address = connection.next_active
     while _has_room(core):
-        address, rank, timer = _select_connection(core, now)
+        address, lane, timer = _select_lane(core, now)
         if not address:
             return timer
-        _send_quantum(core, view_connection(address), rank, now)
+        _send_quantum(core, view_connection(address), lane, now)
     return now

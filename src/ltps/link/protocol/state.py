@@ -39,6 +39,8 @@ FIRST_CONTACT, MTU_REDUCED, PATH_PROBED, PEER_UNRESPONSIVE, PEER_RESPONSIVE = ra
 PARITY_RANK_OFFSET = 8
 """Parity waits for data of this many more priorities. Meanwhile, acknowledgments replace it."""
 CONTROL_RANK, FIRST_PAYLOAD_RANK = 0, 1
+MAIN_LANE, BULK_LANE, LANE_COUNT = range(3)
+"""Each lane of a connection has its own queue, window and `Path`."""
 BULK_RANK = FIRST_PAYLOAD_RANK + PRIORITY_COUNT + PARITY_RANK_OFFSET
 FREE, RECEIVING, COMPLETE = range(3)
 ABSENT, RECEIVED = range(2)
@@ -59,9 +61,26 @@ class LossCounts(Record):
     lost: float
 
 
-class Path(Record):
-    """The congestion state of a bottleneck: the link to another site, or a local peer's port."""
+class RateMean(Record):
+    """Of the rates of the senders whose chunks arrive through a bottleneck."""
 
+    weight: float
+    code_sum: float
+    decay_time: float = -math.inf
+
+
+class Path(Record):
+    """The congestion state of a bottleneck: the link to another site, or a local peer's port.
+
+    The record for bulk data follows that for all other traffic.
+    """
+
+    is_bulk: bool
+    incoming_rates: RateMean
+    round_code_error: float
+    busy_time: float = -math.inf
+    """Until this time, payloads use the path, and bulk data gets only `bulk_credit`."""
+    bulk_credit: float
     is_inter_site: bool
     sender_count: int = 1
     """The processes that share the bottleneck."""
@@ -140,6 +159,7 @@ class Outgoing(Record):
     data: int
     payload_size: int
     priority: int
+    lane: int
     rank: int
     """The priority of what it sends next, or -1 while it is not in its connection's queue."""
     slot: int
@@ -161,6 +181,7 @@ class SentPacket(Record):
     number: int
     payload: int
     path: int
+    rate_code: int
     symbol_index: int
     packet_size: int
     send_time: float
@@ -214,6 +235,13 @@ class PathMtu(Record):
     """Of the rounds that failed behind a full queue."""
 
 
+class Lane(Record):
+    first_payload: int
+    """The queue of payloads with something to send, by rank and then by age."""
+    last_inserted: int
+    in_flight_size: int
+
+
 class Connection(Record):
     address: int
     next_in_bucket: int
@@ -241,9 +269,7 @@ class Connection(Record):
     """A list of blocks, each with the address of the next, a size, and a message."""
     payload_count: int
     """Of unfinished payloads, without messages."""
-    first_payload: int
-    """The queue of payloads with something to send, by rank and then by age."""
-    last_inserted: int
+    lanes: Annotated[np.ndarray, Lane, LANE_COUNT]
     service_serial: int
     sent_number: int
     first_packet: int
@@ -292,6 +318,8 @@ class Connection(Record):
 
     highest_received: int
     highest_arrival_time: float
+    incoming_lane: int
+    """Of the last chunk with a rate code."""
     replaced_weight: float
     late_weight: float
     """Decaying counts of the chunks that a repair replaced, and of those that arrived after it."""
@@ -350,6 +378,8 @@ class Core(Record):
     recovered_count: int
     sent_chunk_count: int
     repaired_chunk_count: int
+    incoming_rates: Annotated[np.ndarray, RateMean, LANE_COUNT]
+    """Of the senders of its own site."""
     source_address: int
     """Of the datagram that is being received, or 0 if Python has returned it to the kernel."""
     has_partial_input: bool
@@ -381,8 +411,8 @@ _CORE, _CONNECTION, _PATH, _OUTGOING, _GROUP, _PACKET = (
     record_type.create_array(0).dtype
     for record_type in (Core, Connection, Path, Outgoing, Group, SentPacket)
 )
-OUTGOING_SIZE, GROUP_RECORD_SIZE, PACKET_RECORD_SIZE = (
-    dtype.itemsize for dtype in (_OUTGOING, _GROUP, _PACKET)
+OUTGOING_SIZE, GROUP_RECORD_SIZE, PACKET_RECORD_SIZE, PATH_RECORD_SIZE = (
+    dtype.itemsize for dtype in (_OUTGOING, _GROUP, _PACKET, _PATH)
 )
 
 
@@ -471,6 +501,18 @@ def add_result(core: Core, kind: int, connection_address: int, tag: int, size: i
     result = view_words(address + 8, RESULT_SIZE)
     result[0], result[1], result[2], result[4] = kind, connection_address, tag, size
     return result
+
+
+@jitable
+def has_queued_payloads(connection: Connection) -> bool:
+    lanes = connection.lanes
+    return lanes[MAIN_LANE].first_payload | lanes[BULK_LANE].first_payload != 0
+
+
+@jitable
+def get_incoming_rates(core: Core, connection: Connection, lane: int) -> RateMean:
+    path = view_path(connection.path + lane * PATH_RECORD_SIZE)
+    return path.incoming_rates if path.is_inter_site else core.incoming_rates[lane]
 
 
 @jitable

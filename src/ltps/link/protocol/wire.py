@@ -26,6 +26,9 @@ SLOT_COUNT = 256
 UNKNOWN_PEER_ID = bytes(16)
 """The destination in the key of a discovery datagram."""
 
+# The header's first word. A symbol has the code of its sender's rate in place of a byte of the id.
+SOURCE_MASK, RATE_SHIFT = 2**24 - 1, 24
+
 # The descriptor, which is the header's third word.
 LOW_BITS = 2**32 - 1
 SIZE_MASK = 2**30 - 1
@@ -42,6 +45,8 @@ CONTROL_HEADER = struct.Struct("<4sI12sB")
 ARRIVAL_WORD, RECEIVER_WORD, BITMAP_WORD = range(3)
 MAX_BITMAP_WORD_COUNT = 56
 """An acknowledgment fits in the smallest MTU."""
+MEAN_CODE_SCALE, MEAN_CODE_MASK = 16, 2**12 - 1
+"""The senders' mean rate replaces the lowest bits of the arrival time."""
 MAX_HOLD_US, MAX_SENDER_COUNT = 2**24 - 1, 2**16 - 1
 SENDER_COUNT_SHIFT, BUDGET_SHIFT = 24, 40
 
