@@ -106,7 +106,9 @@ class ConnectionTable:
         return connection
 
     def create_local_path(self) -> np.ndarray:
-        return _create_paths(congestion.INITIAL_LOCAL_RATE)
+        paths = _create_paths(congestion.INITIAL_LOCAL_RATE)
+        paths["noise"] = self.records["local_noise"].ctypes.data
+        return paths
 
     def find_site_path(self, site: str) -> np.ndarray:
         """Return the path that all peers of another site share."""
@@ -116,5 +118,6 @@ class ConnectionTable:
             count = math.ceil((cluster.get_server_count() + worker_count) / len(cluster.sites))
             paths = self._site_paths[site] = _create_paths(congestion.INITIAL_LINK_RATE / count)
             paths["is_inter_site"], paths["sender_count"] = True, count
+            paths["noise"] = paths["site_noise"].ctypes.data
             paths["max_rate"] = (rate_mbit or math.inf) * 125e3 / count
         return self._site_paths[site]

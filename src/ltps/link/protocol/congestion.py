@@ -10,8 +10,8 @@ import math
 
 from ltps.link.compilation import jitable
 from ltps.link.protocol.fairness import take_rate_factor
-from ltps.link.protocol.overflow import QUEUE_SIZE, grow_queue_scale
-from ltps.link.protocol.state import Connection, Path, SentPacket
+from ltps.link.protocol.overflow import QUEUE_SIZE, get_own_delay, grow_queue_scale
+from ltps.link.protocol.state import Connection, Path, SentPacket, view_noise
 
 INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
@@ -19,10 +19,9 @@ INITIAL_LOCAL_RATE = 20e6
 _MIN_RATE = 10_000.0
 _COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
-_BULK_SHARE, _MIN_BULK_DELAY_S = 0.2, 0.0005
-"""Bulk data yields to other senders through a lower target, if noise lets it see their queue."""
+_BULK_SHARE, _BULK_SENDER_COUNT = 0.1, 20
+"""Bulk data yields through a lower target, which is at least that of one of so many senders."""
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
-_REFERENCE_RATE, _MAX_NOISE_WEIGHT = 300e6, 2.0
 _MAX_NOISE_PEAK_S = 0.015
 _NOISE_GAIN, _NOISE_DECAY = 0.25, 0.997
 """Per sample."""
@@ -47,25 +46,29 @@ _QUANTUM_S = 0.001
 @jitable
 def _get_target_delay(path: Path) -> float:
     """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
-    delay = QUEUE_SIZE * min(path.queue_scale, 1.0) / (path.sender_count * path.rate)
-    noise_s = min(_MIN_NOISE_S + 2 * path.jitter, _MAX_NOISE_S) * (path.queue_scale - 1)
-    weight = min(math.sqrt(_REFERENCE_RATE / (path.sender_count * path.rate)), _MAX_NOISE_WEIGHT)
-    delay = max(delay, delay / 2 + noise_s * weight)
-    return min(delay, _BULK_SHARE * delay + _MIN_BULK_DELAY_S) if path.is_bulk else delay
+    delay = get_own_delay(path) * min(path.queue_scale, 1.0)
+    if path.is_bulk:
+        delay *= min(max(_BULK_SHARE, path.sender_count / _BULK_SENDER_COUNT), 1.0)
+    noise_s = min(_MIN_NOISE_S + 2 * view_noise(path).mean_s, _MAX_NOISE_S) * (path.queue_scale - 1)
+    return max(delay, delay / 2 + noise_s)
 
 
 @jitable
-def _record_noise(path: Path, queue_delay: float) -> None:
-    difference, path.last_delay = abs(queue_delay - path.last_delay), queue_delay
-    path.jitter += (difference - path.jitter) / 64
-    peak = min(difference - QUEUE_SIZE / (path.sender_count * path.rate), _MAX_NOISE_PEAK_S)
-    path.noise_s = path.noise_s * _NOISE_DECAY + max(peak - path.noise_s, 0.0) * _NOISE_GAIN
+def _record_noise(path: Path, queue_delay: float, send_time: float) -> None:
+    """A queue drains no faster than time passes, and hardly grows half as fast."""
+    noise, change = view_noise(path), queue_delay - path.last_delay
+    elapsed_s = max(send_time - path.last_send_time, 0.0)
+    path.last_delay, path.last_send_time = queue_delay, send_time
+    noise.mean_s += (abs(change) - noise.mean_s) / 64
+    peak_s = max(change - elapsed_s / 2, -change - elapsed_s) - get_own_delay(path)
+    peak_s = min(peak_s, _MAX_NOISE_PEAK_S)
+    noise.peak_s = noise.peak_s * _NOISE_DECAY + max(peak_s - noise.peak_s, 0.0) * _NOISE_GAIN
 
 
 @jitable
 def _detect_route_change(connection: Connection, path: Path, rtt: float, now: float) -> None:
     own_delay = QUEUE_SIZE / max(path.max_delivery_rate, _MIN_RATE)
-    if connection.queue_delay < 2 * (own_delay + path.noise_s):
+    if connection.queue_delay < 2 * (own_delay + view_noise(path).peak_s):
         connection.plateau_count = 0
         return
     if not connection.plateau_count:
@@ -144,7 +147,7 @@ def record_delays(
     lowest_base = transit - (network_rtt - connection.min_rtt)
     connection.base_transit = min(max(connection.base_transit, lowest_base), transit)
     connection.queue_delay = transit - connection.base_transit
-    _record_noise(path, connection.queue_delay)
+    _record_noise(path, connection.queue_delay, now - rtt)
     _detect_route_change(connection, path, network_rtt, now)
     if path.min_rtt == 0:
         path.min_rtt = path.network_rtt = network_rtt
@@ -155,7 +158,7 @@ def record_delays(
 @jitable
 def _finish_round(path: Path, now: float) -> None:
     delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
-    path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * path.jitter
+    path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * view_noise(path).mean_s
     duration_s = max(_MIN_ROUND_S / 2, path.network_rtt / 3)
     is_rate_used = path.is_limited and path.round_sent_size > path.rate * duration_s
     factor = take_rate_factor(path)
@@ -178,7 +181,10 @@ def _finish_round(path: Path, now: float) -> None:
 @jitable
 def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
-    yielding_share, delay = 1 - _get_min_rate(path) / path.rate, max(queue_delay - path.noise_s, 0)
+    yielding_share, delay = (
+        1 - _get_min_rate(path) / path.rate,
+        max(queue_delay - view_noise(path).peak_s, 0),
+    )
     delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
     error = delay - packet.predicted_delay - path.correction_sum
     correction = min(error, error / 2)  # Noise only ever adds delay.

@@ -6,7 +6,7 @@ If the loss persists behind the shortest queue, it is random, and the queue grow
 import math
 
 from ltps.link.compilation import jitable
-from ltps.link.protocol.state import MIN_QUEUE_SCALE, LossCounts, Path
+from ltps.link.protocol.state import MIN_QUEUE_SCALE, LossCounts, Path, view_noise
 
 QUEUE_SIZE = 80_000
 """The bytes that all senders of a bottleneck together keep in its queue, at a scale of 1."""
@@ -17,6 +17,8 @@ _REDUCTION_FACTOR = 0.6
 _SCALE_ACCELERATION, _MAX_SCALE_STEP = 0.001, 0.03
 _LIMIT_STEP = 0.0003
 """Per round."""
+_EPISODE_S, _FALL = 2.0, 0.65
+"""Loss is random if it has not fallen to this fraction, although the rate has."""
 _LOSS_MEMORY_COUNT = 1000
 _MAX_RANDOM_LOSS_RATE = 0.35
 _LOSS_FACTOR, _LOSS_MARGIN = 1.2, 0.01
@@ -26,6 +28,17 @@ _MIN_ALARM_COUNT, _ALARM_COUNT_PER_LOSS_RATE = 8, 100
 @jitable
 def get_loss_rate(counts: LossCounts) -> float:
     return counts.lost / max(counts.total, 1.0)
+
+
+@jitable
+def get_own_delay(path: Path) -> float:
+    """Return the delay of a queue that holds `QUEUE_SIZE`."""
+    return QUEUE_SIZE / (path.sender_count * path.rate)
+
+
+@jitable
+def _is_queue_hidden(path: Path) -> bool:
+    return view_noise(path).peak_s > get_own_delay(path)
 
 
 @jitable
@@ -47,7 +60,12 @@ def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
 def _handle_excess_loss(path: Path, now: float) -> None:
     loss_rate = get_loss_rate(path.suspect_losses)
     is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
-    if is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE:
+    is_new = now > path.overflow_time + _EPISODE_S or loss_rate < _FALL * path.episode_loss_rate
+    is_random = is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE
+    if _is_queue_hidden(path):
+        is_random = not is_new and path.rate < _FALL * path.episode_rate
+        path.rate = path.episode_rate if is_random else path.rate
+    if is_random:
         path.losses.total, path.losses.lost = path.suspect_losses.total, path.suspect_losses.lost
         path.random_loss_rate, path.scale_step = loss_rate, _MAX_SCALE_STEP
         path.scale_limit, path.overflow_time = 1.0, -math.inf
@@ -60,6 +78,8 @@ def _handle_excess_loss(path: Path, now: float) -> None:
     path.rate, path.max_delivery_rate = path.rate * factor, path.max_delivery_rate * factor
     path.scale_step, path.empty_round_count, path.is_starting = 0.0, 0, False
     path.overflow_time = now
+    if is_new:
+        path.episode_rate, path.episode_loss_rate = path.rate, loss_rate
 
 
 @jitable
@@ -70,7 +90,7 @@ def record_losses(path: Path, total: int, lost_count: int, send_time: float, now
     path.random_loss_rate = min(
         path.random_loss_rate, loss_rate + 3 * deviation / path.losses.total
     )
-    if path.queue_scale < _SHORT_QUEUE_SCALE and not path.is_queue_long:
+    if path.queue_scale < _SHORT_QUEUE_SCALE and not (path.is_queue_long or _is_queue_hidden(path)):
         weight = min(total / (2 * _LOSS_MEMORY_COUNT), 1.0)
         path.random_loss_rate += (loss_rate - path.random_loss_rate) * weight
     if send_time <= path.reduction_time + path.network_rtt:

@@ -175,7 +175,9 @@ def resolve_packets(core: Core, connection: Connection, bitmap: Words, now: floa
     while address and view_packet(address).number <= highest:
         packet = view_packet(address)
         if packet.path != path_address:
-            _record_packets(connection, path_address, acked_size, acked_count, lost_count, send_time, now)
+            _record_packets(
+                connection, path_address, acked_size, acked_count, lost_count, send_time, now
+            )
             path_address, acked_size, acked_count, lost_count = packet.path, 0, 0, 0
         following = packet.next_packet
         is_acked = state.is_packet_acked(bitmap, highest, packet.number)

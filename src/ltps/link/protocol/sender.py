@@ -275,8 +275,14 @@ def _plan_lane(core: Core, connection: Connection, lane: int, now: float) -> tup
     address = payload_queue.find_sendable_payload(connection, lane)
     if not address or not recovery.is_responsive(connection):
         return 0, math.inf
-    payload, path = state.view_outgoing(address), view_path(_get_path_address(connection, lane, now))
-    rank, room = payload.rank, _get_window(connection, lane, path) - connection.lanes[lane].in_flight_size
+    payload, path = (
+        state.view_outgoing(address),
+        view_path(_get_path_address(connection, lane, now)),
+    )
+    rank, room = (
+        payload.rank,
+        _get_window(connection, lane, path) - connection.lanes[lane].in_flight_size,
+    )
     if payload.priority == state.CONTROL_RANK and payload.chunk_count == 1:
         return rank, now if room + _CONTROL_WINDOW_SIZE > 0 else math.inf
     if room <= 0:
@@ -307,7 +313,12 @@ def _select_lane(core: Core, now: float) -> tuple[int, int, float]:
             if send_time > now:
                 timer = min(timer, send_time)
             elif not selected or (rank, serial) < (selected_rank, selected_serial):
-                selected, selected_lane, selected_rank, selected_serial = address, lane, rank, serial
+                selected, selected_lane, selected_rank, selected_serial = (
+                    address,
+                    lane,
+                    rank,
+                    serial,
+                )
         address = connection.next_active
     return selected, selected_lane, timer
 
@@ -323,7 +334,11 @@ def deactivate_connection(core: Core, previous: int, connection: Connection) -> 
 
 @jitable
 def _has_work(connection: Connection) -> bool:
-    has_data = state.has_queued_payloads(connection) | connection.first_unreliable | connection.in_flight_size
+    has_data = (
+        state.has_queued_payloads(connection)
+        | connection.first_unreliable
+        | connection.in_flight_size
+    )
     has_probes = connection.mtu.tested_mtu | connection.verification_count
     return has_data | has_probes != 0 or connection.ack_time < math.inf
 

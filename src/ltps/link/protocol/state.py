@@ -61,6 +61,14 @@ class LossCounts(Record):
     lost: float
 
 
+class Noise(Record):
+    """Of the differences between consecutive queueing delays of a path."""
+
+    mean_s: float
+    peak_s: float
+    """Of the part that no queue explains."""
+
+
 class RateMean(Record):
     """Of the rates of the senders whose chunks arrive through a bottleneck."""
 
@@ -76,6 +84,7 @@ class Path(Record):
     """
 
     is_bulk: bool
+    site_noise: Noise
     incoming_rates: RateMean
     round_code_error: float
     busy_time: float = -math.inf
@@ -100,10 +109,10 @@ class Path(Record):
     """0 until it is measured. Like `network_rtt`, it excludes the receiver's delay."""
     network_rtt: float
     last_delay: float
-    jitter: float
-    """The mean difference between consecutive queueing delays."""
-    noise_s: float
-    """The recent peak of those differences, beyond what the senders' own queue explains."""
+    last_send_time: float
+    """Of the last sample."""
+    noise: int
+    """The address of a `Noise`. All local paths share one, since each has few samples."""
     mtu_probe_time: float = -math.inf
     """No test of an MTU starts before this time."""
     round_start_time: float = math.inf
@@ -128,6 +137,9 @@ class Path(Record):
     """Applies only below 1."""
     reduction_time: float = -math.inf
     overflow_time: float = -math.inf
+    episode_rate: float
+    episode_loss_rate: float
+    """After the first of a series of reductions that have not lowered the loss."""
     losses: LossCounts
     random_loss_rate: float = 0.25
     excess_loss_count: float
@@ -380,6 +392,7 @@ class Core(Record):
     repaired_chunk_count: int
     incoming_rates: Annotated[np.ndarray, RateMean, LANE_COUNT]
     """Of the senders of its own site."""
+    local_noise: Noise
     source_address: int
     """Of the datagram that is being received, or 0 if Python has returned it to the kernel."""
     has_partial_input: bool
@@ -411,6 +424,7 @@ _CORE, _CONNECTION, _PATH, _OUTGOING, _GROUP, _PACKET = (
     record_type.create_array(0).dtype
     for record_type in (Core, Connection, Path, Outgoing, Group, SentPacket)
 )
+_NOISE = Noise.create_array(0).dtype
 OUTGOING_SIZE, GROUP_RECORD_SIZE, PACKET_RECORD_SIZE, PATH_RECORD_SIZE = (
     dtype.itemsize for dtype in (_OUTGOING, _GROUP, _PACKET, _PATH)
 )
@@ -454,6 +468,11 @@ def view_connection(address: int) -> Connection:
 @jitable
 def view_path(address: int) -> Path:
     return view_array(address, 1, _PATH)[0]
+
+
+@jitable
+def view_noise(path: Path) -> Noise:
+    return view_array(path.noise, 1, _NOISE)[0]
 
 
 @jitable
