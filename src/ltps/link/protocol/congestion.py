@@ -10,8 +10,8 @@ import math
 
 from ltps.link.compilation import jitable
 from ltps.link.protocol.fairness import take_rate_factor
-from ltps.link.protocol.overflow import QUEUE_SIZE, get_own_delay, grow_queue_scale
-from ltps.link.protocol.state import Connection, Path, SentPacket, view_noise
+from ltps.link.protocol.overflow import QUEUE_SIZE, get_own_delay, grow_queue_scale, is_queue_hidden
+from ltps.link.protocol.state import INITIAL_WINDOW_SIZE, Connection, Path, SentPacket, view_noise
 
 INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
@@ -32,13 +32,16 @@ _DOUBLING_ROUND_COUNT = 16
 """After so many rounds with an empty queue, the rate doubles in each."""
 _OVERFLOW_MEMORY_S, _CAUTIOUS_ROUND_COUNT = 3.0, 128
 """For this long after an overflow, it takes so many rounds."""
-_MIN_START_SAMPLE_COUNT = 4
-"""The delay of fewer samples may be noise that is not measured yet."""
+_HIDDEN_GROWTH = 0.002
+"""Per round, if only overflows reveal the queue."""
 _MIN_ROUND_S = 0.001
 _RATE_INTERVAL_S = 0.02
 _MIN_RTT_LIFETIME_S = 10.0
 _RECEIVER_STALL_S = 0.004
 """A receiver's budget must hold what arrives while it does not read for this long."""
+_START_WINDOW_GAIN = 2
+_OVERLOAD_DELAY_S = 0.03
+"""Behind a longer queue, the rate is at most twice the highest that was ever delivered."""
 _MAX_FEEDBACK_DELAY_S = 0.01
 _QUANTUM_S = 0.001
 
@@ -59,8 +62,9 @@ def _record_noise(path: Path, queue_delay: float, send_time: float) -> None:
     noise, change = view_noise(path), queue_delay - path.last_delay
     elapsed_s = max(send_time - path.last_send_time, 0.0)
     path.last_delay, path.last_send_time = queue_delay, send_time
-    noise.mean_s += (abs(change) - noise.mean_s) / 64
-    peak_s = max(change - elapsed_s / 2, -change - elapsed_s) - get_own_delay(path)
+    noise.mean_s += (abs(change) - noise.mean_s) / 32
+    peak_s = max(change - elapsed_s / 2, -change - elapsed_s)
+    peak_s -= get_own_delay(path) * min(path.queue_scale, 1.0)
     peak_s = min(peak_s, _MAX_NOISE_PEAK_S)
     noise.peak_s = noise.peak_s * _NOISE_DECAY + max(peak_s - noise.peak_s, 0.0) * _NOISE_GAIN
 
@@ -125,7 +129,8 @@ def get_window(connection: Connection, path: Path) -> float:
     """Return the most unacknowledged bytes. It binds only if a receiver is slow or silent."""
     duration_s = _get_target_delay(path) + 2 * path.network_rtt + _MAX_FEEDBACK_DELAY_S
     stall_count = 1 + path.min_rtt / _RECEIVER_STALL_S
-    return min(path.rate * duration_s, connection.receive_budget * stall_count)
+    start_window = INITIAL_WINDOW_SIZE + _START_WINDOW_GAIN * connection.acked_size
+    return min(path.rate * duration_s, connection.receive_budget * stall_count, start_window)
 
 
 @jitable
@@ -158,16 +163,20 @@ def record_delays(
 @jitable
 def _finish_round(path: Path, now: float) -> None:
     delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
+    if path.is_starting:  # The noise is not measured yet.
+        delay = path.round_min_delay
     path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * view_noise(path).mean_s
     duration_s = max(_MIN_ROUND_S / 2, path.network_rtt / 3)
     is_rate_used = path.is_limited and path.round_sent_size > path.rate * duration_s
     factor = take_rate_factor(path)
     if delay > target or is_rate_used:
         growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
-        path.is_starting &= delay < target or path.round_sample_count < _MIN_START_SAMPLE_COUNT
+        path.is_starting &= delay < 2 * target
         path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
+        is_cautious = now < path.overflow_time + _OVERFLOW_MEMORY_S
+        if is_cautious and is_queue_hidden(path):
+            growth = min(growth, _HIDDEN_GROWTH)
         if path.empty_round_count:
-            is_cautious = now < path.overflow_time + _OVERFLOW_MEMORY_S
             round_count = _CAUTIOUS_ROUND_COUNT if is_cautious else _DOUBLING_ROUND_COUNT
             progress = 1.0 if path.is_starting else path.empty_round_count / round_count
             growth = max(growth, min(progress**2, 1.0))
@@ -175,16 +184,16 @@ def _finish_round(path: Path, now: float) -> None:
         path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
     grow_queue_scale(path)
     path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
-    path.is_limited, path.round_sent_size = False, 0
+    path.is_limited, path.round_sent_size, path.round_min_delay = False, 0, math.inf
 
 
 @jitable
 def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: float) -> None:
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
-    yielding_share, delay = (
-        1 - _get_min_rate(path) / path.rate,
-        max(queue_delay - view_noise(path).peak_s, 0),
-    )
+    delay, max_rate = max(queue_delay - view_noise(path).peak_s, 0.0), 2 * path.max_delivery_rate
+    if delay > _OVERLOAD_DELAY_S and 0 < max_rate < path.rate:
+        path.rate = path.mean_rate = max(max_rate, _MIN_RATE)
+    yielding_share = 1 - _get_min_rate(path) / path.rate
     delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
     error = delay - packet.predicted_delay - path.correction_sum
     correction = min(error, error / 2)  # Noise only ever adds delay.
@@ -194,6 +203,7 @@ def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: 
     path.round_start_time = min(path.round_start_time, now)  # The first sample defines the base.
     path.round_sample_count += 1
     path.round_delay_sum += delay
+    path.round_min_delay = min(path.round_min_delay, delay)
     if packet.send_time > path.round_start_time and now > path.round_start_time + _MIN_ROUND_S:
         _finish_round(path, now)
 

@@ -10,6 +10,8 @@ from ltps.link.protocol.state import MIN_QUEUE_SCALE, LossCounts, Path, view_noi
 
 QUEUE_SIZE = 80_000
 """The bytes that all senders of a bottleneck together keep in its queue, at a scale of 1."""
+_MAX_QUEUE_DELAY_S, _MIN_QUEUE_SIZE = 0.04, 10_000
+"""Their sum replaces `QUEUE_SIZE` on a very slow link, where heartbeats would wait too long."""
 _MAX_QUEUE_SCALE = 2.0
 _SHORT_QUEUE_SCALE = 0.7
 """Below this, the estimate of the random loss may rise gradually."""
@@ -17,8 +19,9 @@ _REDUCTION_FACTOR = 0.6
 _SCALE_ACCELERATION, _MAX_SCALE_STEP = 0.001, 0.03
 _LIMIT_STEP = 0.0003
 """Per round."""
-_EPISODE_S, _FALL = 2.0, 0.65
-"""Loss is random if it has not fallen to this fraction, although the rate has."""
+_EPISODE_S, _LOSS_FALL, _RATE_FALL = 2.0, 0.75, 0.6
+"""Loss is random if it has not fallen to its fraction, although the rate has."""
+_MIN_HIDDEN_EXCESS = 0.15
 _LOSS_MEMORY_COUNT = 1000
 _MAX_RANDOM_LOSS_RATE = 0.35
 _LOSS_FACTOR, _LOSS_MARGIN = 1.2, 0.01
@@ -33,11 +36,12 @@ def get_loss_rate(counts: LossCounts) -> float:
 @jitable
 def get_own_delay(path: Path) -> float:
     """Return the delay of a queue that holds `QUEUE_SIZE`."""
-    return QUEUE_SIZE / (path.sender_count * path.rate)
+    link_rate = path.sender_count * path.rate
+    return min(QUEUE_SIZE / link_rate, _MAX_QUEUE_DELAY_S + _MIN_QUEUE_SIZE / link_rate)
 
 
 @jitable
-def _is_queue_hidden(path: Path) -> bool:
+def is_queue_hidden(path: Path) -> bool:
     return view_noise(path).peak_s > get_own_delay(path)
 
 
@@ -60,10 +64,17 @@ def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
 def _handle_excess_loss(path: Path, now: float) -> None:
     loss_rate = get_loss_rate(path.suspect_losses)
     is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
-    is_new = now > path.overflow_time + _EPISODE_S or loss_rate < _FALL * path.episode_loss_rate
+    is_new = (
+        now > path.overflow_time + _EPISODE_S or loss_rate < _LOSS_FALL * path.episode_loss_rate
+    )
+    is_new |= path.episode_loss_rate > _MAX_RANDOM_LOSS_RATE
     is_random = is_queue_shortest and loss_rate < _MAX_RANDOM_LOSS_RATE
-    if _is_queue_hidden(path):
-        is_random = not is_new and path.rate < _FALL * path.episode_rate
+    if is_queue_hidden(path):
+        is_random = (
+            not is_new
+            and loss_rate < _MAX_RANDOM_LOSS_RATE
+            and path.rate < _RATE_FALL * path.episode_rate
+        )
         path.rate = path.episode_rate if is_random else path.rate
     if is_random:
         path.losses.total, path.losses.lost = path.suspect_losses.total, path.suspect_losses.lost
@@ -74,7 +85,8 @@ def _handle_excess_loss(path: Path, now: float) -> None:
     if path.is_inter_site:  # Half of a short queue is left to bursts and to TCP.
         buffer_size = path.loss_delay * path.sender_count * max(path.rate, path.mean_rate)
         path.scale_limit = max(buffer_size / (2 * QUEUE_SIZE), MIN_QUEUE_SCALE)
-    factor = 1 - min(loss_rate - path.random_loss_rate, 0.5)
+    min_excess = _MIN_HIDDEN_EXCESS if is_queue_hidden(path) else 0.0
+    factor = 1 - min(max(loss_rate - path.random_loss_rate, min_excess), 0.5)
     path.rate, path.max_delivery_rate = path.rate * factor, path.max_delivery_rate * factor
     path.scale_step, path.empty_round_count, path.is_starting = 0.0, 0, False
     path.overflow_time = now
@@ -90,7 +102,7 @@ def record_losses(path: Path, total: int, lost_count: int, send_time: float, now
     path.random_loss_rate = min(
         path.random_loss_rate, loss_rate + 3 * deviation / path.losses.total
     )
-    if path.queue_scale < _SHORT_QUEUE_SCALE and not (path.is_queue_long or _is_queue_hidden(path)):
+    if path.queue_scale < _SHORT_QUEUE_SCALE and not (path.is_queue_long or is_queue_hidden(path)):
         weight = min(total / (2 * _LOSS_MEMORY_COUNT), 1.0)
         path.random_loss_rate += (loss_rate - path.random_loss_rate) * weight
     if send_time <= path.reduction_time + path.network_rtt:

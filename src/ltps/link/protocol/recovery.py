@@ -157,6 +157,7 @@ def _record_packets(
 ) -> None:
     """Count a run of resolved packets of one path. The last was sent at `send_time`."""
     connection.lost_count += lost_count
+    connection.acked_size += acked_size
     if not acked_count and connection.probe_count >= UNRESPONSIVE_PROBE_COUNT:
         return  # An outage is not a loss rate.
     if acked_count + lost_count and _is_own_path(connection, path_address):

@@ -28,6 +28,8 @@ _ACK_INTERVAL_S = 0.0005
 _BUSY_MARGIN_S = 0.002
 _BUSY_BULK_SHARE, _MAX_BULK_CREDIT = 0.04, 32768
 """While payloads use a path, bulk data gets this share of their bytes."""
+_SATURATION_S, _SATURATED_BULK_SHARE = 0.5, 0.15
+"""Its share once they have left it no idle time for so long."""
 _BUSY_BUDGET_SHARE = 0.25
 _CONTROL_WINDOW_SIZE = 8192
 """Control messages of one chunk bypass the pacer, and may exceed the window by this much."""
@@ -164,8 +166,11 @@ def _charge_path(connection: Connection, payload: Outgoing, packet: SentPacket, 
     if payload.tag >= 0 or path.is_bulk:
         packet.rate_code = fairness.encode_rate(path.rate)
     if payload.tag >= 0:
+        path.busy_start_time = now if now >= path.busy_time else path.busy_start_time
+        is_saturated = now > path.busy_start_time + _SATURATION_S
+        share = _SATURATED_BULK_SHARE if is_saturated else _BUSY_BULK_SHARE
         path.busy_time = path.drain_time + path.network_rtt + _BUSY_MARGIN_S
-        credit = path.bulk_credit + _BUSY_BULK_SHARE * packet.packet_size
+        credit = path.bulk_credit + share * packet.packet_size
         path.bulk_credit = min(credit, _MAX_BULK_CREDIT)
     elif payload.lane == state.BULK_LANE and not path.is_bulk:
         path.bulk_credit -= packet.packet_size

@@ -22,6 +22,7 @@ ACK_REDUNDANCY = 4
 """The number of acknowledgments that report each packet."""
 MIN_QUEUE_SCALE = 0.3
 TIMED_PROBE_COUNT = 64
+INITIAL_WINDOW_SIZE = 32768
 BUCKET_COUNT = 256
 MAX_OUTPUT_COUNT = 256
 OUTPUT_BUFFER_SIZE = 3 * 2**16
@@ -89,6 +90,7 @@ class Path(Record):
     round_code_error: float
     busy_time: float = -math.inf
     """Until this time, payloads use the path, and bulk data gets only `bulk_credit`."""
+    busy_start_time: float
     bulk_credit: float
     is_inter_site: bool
     sender_count: int = 1
@@ -118,6 +120,7 @@ class Path(Record):
     round_start_time: float = math.inf
     round_sample_count: int
     round_delay_sum: float
+    round_min_delay: float = math.inf
     is_limited: bool
     """The pacer has delayed data in this round."""
     is_queue_long: bool
@@ -287,7 +290,8 @@ class Connection(Record):
     first_packet: int
     last_packet: int
     in_flight_size: int
-    receive_budget: int = 32768
+    receive_budget: int = INITIAL_WINDOW_SIZE
+    acked_size: int
     send_time: float = -math.inf
     request_time: float = -math.inf
     """Before this time, it requests an acknowledgment only when it needs one to go on."""
