@@ -101,7 +101,8 @@ def test_any_chunk_count_symbols_of_a_group_deliver_it(chunk_count, last_size, g
     sender, receiver = network.hosts
     path = sender.endpoint._remotes[receiver.peer.peer_id].path
     path["losses"], path["rate"], path["queue_scale"] = (100, 30), 1e9, 2
-    sender.endpoint._remotes[receiver.peer.peer_id].connection["receive_budget"] = 2**20
+    connection = sender.endpoint._remotes[receiver.peer.peer_id].connection
+    connection["receive_budget"] = connection["acked_size"] = 2**20
     payload = create_payload((chunk_count - 1) * 1416 + last_size)
     sender.send_payload(receiver, 1, payload)
     runs = [run for step in range(3) for run in sender.endpoint.take_datagrams(step / 1000)[0]]

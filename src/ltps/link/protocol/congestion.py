@@ -10,13 +10,18 @@ import math
 
 from ltps.link.compilation import jitable
 from ltps.link.protocol.fairness import take_rate_factor
-from ltps.link.protocol.overflow import QUEUE_SIZE, get_own_delay, grow_queue_scale, is_queue_hidden
+from ltps.link.protocol.overflow import (
+    MIN_RATE,
+    QUEUE_SIZE,
+    get_own_delay,
+    grow_queue_scale,
+    is_queue_hidden,
+)
 from ltps.link.protocol.state import INITIAL_WINDOW_SIZE, Connection, Path, SentPacket, view_noise
 
 INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
 INITIAL_LOCAL_RATE = 20e6
-_MIN_RATE = 10_000.0
 _COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
 _BULK_SHARE, _BULK_SENDER_COUNT = 0.1, 20
@@ -71,7 +76,7 @@ def _record_noise(path: Path, queue_delay: float, send_time: float) -> None:
 
 @jitable
 def _detect_route_change(connection: Connection, path: Path, rtt: float, now: float) -> None:
-    own_delay = QUEUE_SIZE / max(path.max_delivery_rate, _MIN_RATE)
+    own_delay = QUEUE_SIZE / max(path.max_delivery_rate, MIN_RATE)
     if connection.queue_delay < 2 * (own_delay + view_noise(path).peak_s):
         connection.plateau_count = 0
         return
@@ -89,7 +94,7 @@ def _get_min_rate(path: Path) -> float:
     """Return the rate that does not yield to delay. Alone, it cannot build a queue."""
     flow_count = max(path.sender_count, path.local_peer_count)
     share = _COMPETING_SHARE * (_BULK_SHARE if path.is_bulk else 1.0)
-    return max(share * path.max_delivery_rate / flow_count, _MIN_RATE)
+    return max(share * path.max_delivery_rate / flow_count, MIN_RATE)
 
 
 @jitable
@@ -192,7 +197,7 @@ def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: 
     """`packet` was acknowledged, and has waited in queues for `queue_delay`."""
     delay, max_rate = max(queue_delay - view_noise(path).peak_s, 0.0), 2 * path.max_delivery_rate
     if delay > _OVERLOAD_DELAY_S and 0 < max_rate < path.rate:
-        path.rate = path.mean_rate = max(max_rate, _MIN_RATE)
+        path.rate = path.mean_rate = max(max_rate, MIN_RATE)
     yielding_share = 1 - _get_min_rate(path) / path.rate
     delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
     error = delay - packet.predicted_delay - path.correction_sum

@@ -12,6 +12,7 @@ QUEUE_SIZE = 80_000
 """The bytes that all senders of a bottleneck together keep in its queue, at a scale of 1."""
 _MAX_QUEUE_DELAY_S, _MIN_QUEUE_SIZE = 0.04, 10_000
 """Their sum replaces `QUEUE_SIZE` on a very slow link, where heartbeats would wait too long."""
+MIN_RATE = 10_000.0
 _MAX_QUEUE_SCALE = 2.0
 _SHORT_QUEUE_SCALE = 0.7
 """Below this, the estimate of the random loss may rise gradually."""
@@ -87,7 +88,8 @@ def _handle_excess_loss(path: Path, now: float) -> None:
         path.scale_limit = max(buffer_size / (2 * QUEUE_SIZE), MIN_QUEUE_SCALE)
     min_excess = _MIN_HIDDEN_EXCESS if is_queue_hidden(path) else 0.0
     factor = 1 - min(max(loss_rate - path.random_loss_rate, min_excess), 0.5)
-    path.rate, path.max_delivery_rate = path.rate * factor, path.max_delivery_rate * factor
+    path.rate = max(path.rate * factor, MIN_RATE)
+    path.max_delivery_rate *= factor
     path.scale_step, path.empty_round_count, path.is_starting = 0.0, 0, False
     path.overflow_time = now
     if is_new:

@@ -19,6 +19,8 @@ from ltps.link.protocol.wire import BASE_MTU, get_body_size
 _MTUS = (576, 1000, 1200, 1280, 1400, 1450, BASE_MTU, 4000, 8500)
 FILLER_BODY_SIZE = get_body_size(_MTUS[0])
 _FILLER_SIZE_FACTOR = 1.5
+_MIN_UNCONGESTED_ROOM = 0.4
+"""The bytes of fillers that arrive, as a fraction of the probe's."""
 _MAX_FAILURE_COUNT = 12
 _MAX_SUSPECT_LOSS_COUNT = 8
 _MAX_BACKOFF_EXPONENT = 4
@@ -102,11 +104,11 @@ def get_round_time(connection: Connection) -> float:
 @jitable
 def _record_failure(core: Core, connection: Connection) -> None:
     mtu = connection.mtu
-    had_room = 0 < mtu.filler_count <= _FILLER_SIZE_FACTOR * mtu.received_filler_count
+    room = min(mtu.received_filler_count * _MTUS[0] / mtu.tested_mtu, 1.0)
     if mtu.filler_count:
-        mtu.backoff_count = 0 if had_room else mtu.backoff_count + 1
-    # Other failures must count too: a probe can fill a short queue that precedes a black hole.
-    mtu.failure_count += 1.0 if had_room else 1 / _MAX_FAILURE_COUNT
+        mtu.backoff_count = 0 if room > _MIN_UNCONGESTED_ROOM else mtu.backoff_count + 1
+    # Every failure must count: a probe can fill a short queue that precedes a black hole.
+    mtu.failure_count += max(room**2, 1 / _MAX_FAILURE_COUNT)
     if mtu.failure_count >= _MAX_FAILURE_COUNT:
         limit = _MTUS[0]
         for size in _MTUS:
