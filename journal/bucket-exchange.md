@@ -91,13 +91,9 @@ that an aggregator now logs. Not all were diagnosed.
 
 - Shards do not move, so `ltps drain`, slow servers and hung disks have no remedy, and a server without a shard has no work. Moving slots will replace that.
 - Server i must be in site `i % home_count` for a home to be a site. `Topology` routes any placement correctly, but `connections` and `locate_owners` know only default homes.
-- A worker that exits while there is no leader is waited for at the staleness bound.
 - The limit on discards is gone, since nothing is discarded.
 - A message lists its contributors, but nothing checks them for overlap, and senders keep nothing for a resend.
 - `ltps verify` lacks an excuse for some late steps (`test_late_batches_at_job_end.py`, `test_expensive_batch_is_applied_whole`), and the promise checker reports unlogged loss in `test_every_step_meets_the_deadline_under_sustained_loss`.
 - Lossy links are attributed by the old events, so `test_lossy_links.py` and `test_bias.py` fail.
-- Behind relays, `test_late_workers_cost_little_time_and_no_batch` sees no estimate.
-- A script can read a [pending parameter](worker-tiles.md#pending-parameters) through a saved reference, and a relay keeps sending versions to a paused worker until the staleness bound.
-- `"compact"` passes the simulator's oracles, but the quality suite has not run on it.
-- It imports the step timer, the lateness budget, the clipping history, the link monitor, `Stripes` and `RowPrecision` from `ltps.exchange`.
+- A script can read a [pending parameter](worker-tiles.md#pending-parameters) through a saved reference.
 - Nothing larger than `reference` has run on it.

@@ -1,4 +1,4 @@
-"""The keys of a payload, and the values of a "compact" one."""
+"""The values of a "compact" payload."""
 
 import numpy as np
 import pytest
@@ -12,10 +12,8 @@ from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
 from ltps.exchange.compact.row_encoding import decode_rows, encode_rows
 from ltps.exchange.compact.tile_differences import PublishedTile, encode_differences
 from ltps.exchange.plans.plan import Plan, Rows
-from ltps.exchange.wire.payloads import FIRST_TILE, Keys, TileValues
+from ltps.exchange.wire.payloads import FIRST_TILE, TileValues
 from ltps.tensors.codec import BF16, E4M3, FP32, INT8, INT12, INT16, find_finite_rows
-from ltps.tensors.layout import ANY_ID
-from tests.exchange.support import TABLE_SEGMENT, create_layout
 
 MAX_ERROR_DIVISORS = {INT8: 251, INT12: 4050, INT16: 64_000}
 """Of a block's largest magnitude."""
@@ -33,14 +31,6 @@ def encode_values(values, encoding, seed=0):
 def round_values(values, encoding, seed=0):
     plan, positions, encoded = encode_values(values, encoding, seed)
     return decode_rows(plan, positions, *encoded)[0].reshape(values.shape)
-
-
-@given(st.lists(st.integers(0, 300) | st.integers(-(2**63), 2**63 - 1), max_size=200))
-def test_keys_round_trip_with_any_int64_ids(ids):
-    layout, ids = create_layout(), np.array(ids, np.int64)
-    layout.row_counts[TABLE_SEGMENT] = ANY_ID
-    segments = np.full_like(ids, TABLE_SEGMENT)
-    assert np.array_equal(Keys.from_arrays(segments, ids).decode_arrays(layout), (segments, ids))
 
 
 @settings(deadline=None)

@@ -1,4 +1,5 @@
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -7,6 +8,7 @@ from ltps.exchange.owner import clipping
 from ltps.exchange.plans.plan import Plan, Rows
 from ltps.exchange.wire import payloads
 from ltps.flow.interfaces import PartialPayload
+from ltps.tensors.layout import ANY_ID
 
 WIDTHS = np.array([64, 3, 70])
 
@@ -31,8 +33,8 @@ def test_rows_of_several_widths_keep_their_sums_while_the_plan_grows():
 @pytest.mark.parametrize("ids", [[], [0], [255, 256], [2**32], [-1, 5], [-(2**63), 2**63 - 1]])
 def test_keys_keep_any_id(ids):
     ids = np.array(ids, np.int64)
-    segments = np.arange(len(ids)) * 300
-    actual_segments, actual_ids = payloads.Keys.from_arrays(segments, ids).decode_arrays()
+    segments, layout = 1 + np.arange(len(ids)) * 300, Mock(row_counts=np.full(302, ANY_ID))
+    actual_segments, actual_ids = payloads.Keys.from_arrays(segments, ids).decode_arrays(layout)
     assert (actual_segments.tolist(), actual_ids.tolist()) == (segments.tolist(), ids.tolist())
 
 

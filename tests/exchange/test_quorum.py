@@ -142,6 +142,15 @@ def test_worker_that_always_misses_the_timer_sets_the_pace(monkeypatch, topology
     assert 0 < len(steps) <= 3 + BUDGET_FRACTION * STEP_COUNT
 
 
+def test_relay_past_its_timer_forwards_workers_that_end_together_in_one_message(monkeypatch):
+    """Each step exceeds the deadline, and its workers push within 1.5 ms."""
+    settings = {"sync.step_deadline_ms": 100, "job.step_count": 10}
+    result = run_job(monkeypatch, lambda index, step: index / 1000, 1, settings)
+    assert result.oracle_violations == []
+    steps = [item for item in result.get_records("step_closed") if item["hop"] == "relay"]
+    assert [item["sites"][0]["absent_senders"] for item in steps] == [[]] * 10
+
+
 @pytest.fixture
 def row_gradients(monkeypatch):
     """What the optimizer gets for embedding row 0, by update. Each worker's gradient of it is 1."""
