@@ -93,7 +93,6 @@ that an aggregator now logs. Not all were diagnosed.
 - Server i must be in site `i % home_count` for a home to be a site. `Topology` routes any placement correctly, but `connections` and `locate_owners` know only default homes.
 - The limit on discards is gone, since nothing is discarded.
 - A message lists its contributors, but nothing checks them for overlap, and senders keep nothing for a resend.
-- `ltps verify` lacks an excuse for some late steps (`test_late_batches_at_job_end.py`, `test_expensive_batch_is_applied_whole`), and the promise checker reports unlogged loss in `test_every_step_meets_the_deadline_under_sustained_loss`.
-- Lossy links are attributed by the old events, so `test_lossy_links.py` and `test_bias.py` fail.
+- The promise checker reports unlogged loss in `test_every_step_meets_the_deadline_under_sustained_loss`.
 - A script can read a [pending parameter](worker-tiles.md#pending-parameters) through a saved reference.
 - Nothing larger than `reference` has run on it.

@@ -155,6 +155,16 @@ def test_reordering_does_not_make_the_last_workers_of_a_step_lossy():
     assert [(item.subject, item.cause) for item in findings] == [("worker:4", "network_loss")]
 
 
+def test_loss_of_a_worker_whose_script_is_also_slow_is_network_loss():
+    settings = {"cluster.sites": ["a"], "cluster.worker_count": 4, "job.step_count": 100}
+    workload = WorkloadOptions(weight_row_count=200, compute_s=0.05, lag_factors={3: 2})
+    rules = [FaultRule(source="worker:3", drop=0.15)]
+    records = run_scenario(Scenario(0, create_config(settings), workload, rules)).records
+    summary = summarize_records(records)
+    findings = find_bias(summary, summary.delivery)
+    assert [(item.subject, item.cause) for item in findings] == [("worker:3", "network_loss")]
+
+
 @pytest.mark.parametrize(("lossy_worker_drop", "expected"), [(0, []), (0.15, ["worker:3"])])
 def test_traffic_within_a_host_is_no_reference_for_the_network(lossy_worker_drop, expected):
     """Workers 0 and 2 share a host with one server each, and workers 1 and 3 with none."""

@@ -24,7 +24,7 @@ STEP_PARTS = {
     ),
     "push": StepPart(
         "push",
-        "That worker encodes its gradient.",
+        "That worker checks its gradient and hands it over.",
         "use sparse=True for large embeddings, or give each worker more cores",
     ),
     "slow_workers": StepPart(

@@ -145,17 +145,18 @@ def detect_bias(
     for site in sorted({node_sites[worker.name] for worker in lossy_workers}):
         site_workers = [name for name in senders if node_sites[name] == site]
         workers = _select_individual_outliers(series.worker_chunks, lossy_workers, site_workers)
-        # The chunks of a late message count as lost too.
+        # Releases up to 0.4 count the chunks of a late message as lost too.
         late_workers = [
             worker
             for worker in lossy_workers
             if node_sites[worker.name] == site
             and (worker.name in slow_names or is_slow(worker.name, worker.steps))
+            and not _has_lost_datagrams(series.sent_datagrams, worker, site_workers)
         ]
         workers += [worker for worker in late_workers if worker not in workers]
         for worker in workers:
             if worker not in late_workers:
-                if _has_lost_datagrams(series.sent_datagrams, worker, site_workers):
+                if _has_lost_datagrams(series.sent_datagrams, worker, site_workers) is not False:
                     groups[worker.name, "network_loss"].append(worker)
             elif worker.name not in slow_names:
                 groups[worker.name, "slow_worker"].append(worker)
@@ -200,18 +201,17 @@ def _is_socket_overflow(sockets: StepSeries, link: _Outlier) -> bool:
     return fraction >= MIN_OVERFLOW_SHARE * link.excess_fraction
 
 
-def _has_lost_datagrams(datagrams: StepSeries, worker: _Outlier, site_workers: list[str]) -> bool:
-    """Return False if acknowledgments show that the worker's missing chunks were only late.
-
-    A step closes on its last worker's end marker, and so without the chunks that this overtook.
-    """
+def _has_lost_datagrams(
+    datagrams: StepSeries, worker: _Outlier, site_workers: list[str]
+) -> bool | None:
+    """Return whether acknowledgments confirm the worker's loss, or None if the logs have none."""
     fractions = {
         name: datagrams.get_ratio(name, worker.steps)
         for name in site_workers
         if any(total_count for _, total_count in datagrams.select_values(name, worker.steps))
     }
     if (fraction := fractions.pop(worker.name, None)) is None or not fractions:
-        return True
+        return None
     excess_fraction = fraction - statistics.median_low(fractions.values())
     return excess_fraction >= MIN_DATAGRAM_LOSS_SHARE * worker.excess_fraction
 

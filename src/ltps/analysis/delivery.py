@@ -95,7 +95,7 @@ class DeliverySeries(msgspec.Struct):
     sockets: StepSeries
     """Datagrams dropped by a full receive buffer, by node, spread over the counters' steps."""
     worker_chunks: StepSeries
-    """Gradient chunks that were retransmitted or missing from their receipt, by worker or relay."""
+    """Gradient chunks lost on first transmission, by worker or relay."""
     worker_steps: StepSeries
     """Skipped steps, by worker."""
     script_times: StepSeries = msgspec.field(default_factory=_create_history_series)

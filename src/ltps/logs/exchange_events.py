@@ -255,21 +255,11 @@ class GradientDiscarded(Event, tag="gradient_discarded"):
 
 
 class MessageAbandoned(Event, tag="message_abandoned"):
-    """A lost server may have accepted the message, so one without its chunks replaces it."""
+    """A lost server may have accepted a message that was replaced. Only releases up to 0.4 do."""
 
     generation: int
     shard: int
     step: int
-
-
-class AggregatorLost(Event, tag="aggregator_lost"):
-    """Whatever `server` had accepted, and not delivered before `step`, is discarded."""
-
-    generation: int
-    shard: int
-    step: int
-    server: str
-    source_site: str
 
 
 class WorkerConnected(Event, tag="worker_connected"):
@@ -295,7 +285,7 @@ class WorkerDropped(Event, tag="worker_dropped"):
 class GradientCarried(Event, tag="gradient_carried"):
     """Blocks of earlier steps missed the checkpoint at `step`, so its restore discards them.
 
-    The counts of one process's events for one checkpoint add up.
+    The counts of one process's events for one checkpoint add up. Only releases up to 0.4 log it.
     """
 
     generation: int

@@ -58,7 +58,10 @@ class IdleStep(Event, tag="idle_step"):
 
 
 class BatchExpired(Event, tag="batch_expired"):
-    """A silent worker's gradient arrived beyond the staleness bound, so its batch is skipped."""
+    """A silent worker's gradient arrived beyond the staleness bound, so its batch is skipped.
+
+    Only releases up to 0.4 log it.
+    """
 
     generation: int
     step: int

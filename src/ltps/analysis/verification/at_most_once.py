@@ -24,7 +24,7 @@ from ltps.logs.exchange_events import (
 )
 
 _SETTLED_DISCARD_REASONS = ("expired", "non_finite", "uncompensated")
-"""With any other reason, a message ended without a receipt or a step without a close."""
+"""With any other reason, a message's fate is unknown, or a step ended without a close."""
 
 
 @dataclass
@@ -80,7 +80,7 @@ class _Sender:
     earlier_accepted_count: int = 0
     """Of the closed accounts of earlier aggregators of the same shard in this process."""
     has_abandoned_messages: bool = False
-    """The sender stopped before all receipts arrived, so it undercounts the accepted chunks."""
+    """The sender stopped with messages in flight, so it undercounts the accepted chunks."""
 
 
 class AtMostOnceCheck(PromiseCheck):
@@ -90,7 +90,7 @@ class AtMostOnceCheck(PromiseCheck):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._interrupted_generations: set[int] = set()
-        """Those in which a receiver sent receipts for a step that it never closed."""
+        """Those in which a receiver summed messages of a step that it never closed."""
         self._abandoned_messages: set[tuple[int, int, str, int]] = set()
         """Generation, shard, sender and step."""
         self._logged_worker_ids: set[str] = set()
@@ -200,7 +200,7 @@ class AtMostOnceCheck(PromiseCheck):
         unchecked_generations = []
         for generation in sorted(self._receivers):
             self._check_routes(generation)
-            if not self._compare_receipts(generation):
+            if not self._compare_totals(generation):
                 unchecked_generations.append(str(generation))
         if unchecked_generations:
             self.notes.append(
@@ -269,8 +269,8 @@ class AtMostOnceCheck(PromiseCheck):
                     f"and another receiver ({log.node}) both accepted {message}"
                 )
 
-    def _compare_receipts(self, generation: int) -> bool:
-        """A sender carries forward what it counts as not accepted, so both sides must agree.
+    def _compare_totals(self, generation: int) -> bool:
+        """A chunk that a receiver has summed twice, or never, makes the two sides disagree.
 
         Return whether the logs allowed every comparison.
         """
@@ -284,7 +284,7 @@ class AtMostOnceCheck(PromiseCheck):
         # The log of an evicted worker can be gone with its disk, although its successor has one.
         if self._dropped_worker_ids[generation] - self._logged_worker_ids:
             return False
-        # A killed server or relay may have sent receipts without logging any step.
+        # A killed server or relay may have accepted messages without logging any step.
         if any(
             not log.generations and not log.header.is_end_of_log
             for log in self.history.list_logs("server:") + self.history.list_logs("relay:")
