@@ -110,8 +110,11 @@ class StepClosed(Event, tag="step_closed"):
     """The shards for which an aggregator's sum has rows."""
     local_loss_fraction: float = 0.0
     """Of the messages that the aggregator in an owner's process has summed."""
-    divides_site: bool = False
-    """Whether an aggregator and others of its site divide all slots of that site's senders."""
+    divides_site: bool | None = None
+    """Whether an aggregator and others of its site divide all slots of that site's senders.
+
+    None for other hops, and in releases up to 0.4, whose servers have one aggregator per shard.
+    """
     is_copy: bool = False
     """A server's shards share their messages, which only the event of the first one lists."""
 

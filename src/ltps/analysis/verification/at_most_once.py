@@ -151,7 +151,7 @@ class AtMostOnceCheck(PromiseCheck):
             first_step = receiver.shard_steps.start if receiver.shard_steps else event.step - bound
             receiver.shard_steps = range(first_step, event.step + 1)
         elif event.hop == "aggregator":
-            receiver.divides_site &= event.divides_site
+            receiver.divides_site &= bool(event.divides_site)
         groups = [group for group in event.messages if group.accepted_chunk_count]
         for group in groups:
             if problem := self._add_group(receiver, group, event):

@@ -33,6 +33,7 @@ from ltps.analysis.verification.path_faults import (
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     PlacementChanged,
+    ShardFrozen,
 )
 from ltps.logs.exchange_events import (
     AccountClosed,
@@ -305,7 +306,7 @@ class EvidenceCollector:
                 evidence.relayed_workers += tuple((log.node, name) for name in event.absent_senders)
             if event.cause == "computing_workers":
                 evidence.computing_nodes = evidence.computing_nodes.union(event.absent_senders)
-        elif isinstance(event, PlacementChanged | PlacementAwaited):
+        elif isinstance(event, PlacementChanged | PlacementAwaited | ShardFrozen):
             self.generations[event.generation].handovers.add_event(log, event)
         elif isinstance(event, ProcessStalled) and log.node.startswith("coordinator"):
             self._outages.add_leader_pause(log, event.duration_ms)

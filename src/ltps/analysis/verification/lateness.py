@@ -47,7 +47,7 @@ class LatenessAudit:
         refill = min(BUDGET_FRACTION, sync.loss_limit) if has_budget else 0.0
         capacity = WINDOW_STEP_COUNT * refill
         # A server has one aggregator, whose label follows its shards.
-        shard = event.shard if event.hop == "shard" else 0
+        shard = event.shard if event.divides_site is None else 0
         for site in event.sites:
             key = log, event.generation, event.hop, shard, site.site, log.missing_event_count
             balance = self._balances.get(key, capacity if log.missing_event_count else 0.0)
