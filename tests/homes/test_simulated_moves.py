@@ -20,7 +20,7 @@ WORKLOAD = WorkloadOptions(
     embedding_row_count=240,
     lookup_count=200,
     compute_s=0.03,
-    region_step_count=12,
+    region_step_count=24,
     reads_final_rows=True,
 )
 LOSS = FaultRule(drop=0.1, duplicate=0.02, reorder=0.05)
@@ -53,20 +53,23 @@ def count_moved_rows(result, generation=None):
     return sum(item["row_count"] for item in records if generation in (None, item["generation"]))
 
 
-@pytest.mark.parametrize("has_relays", [False, True])
-def test_late_gradients_follow_their_rows(monkeypatch, simulated_encoding, has_relays):
+@pytest.mark.parametrize(("has_relays", "depth"), [(False, 0), (True, 2)])
+def test_late_gradients_follow_their_rows(monkeypatch, simulated_encoding, has_relays, depth):
     forwarded = record_results(monkeypatch, LatePart, "add_to")
     reads = record_results(monkeypatch, RowMover, "read_departed_rows")
-    result = Simulation(create_late_scenario({"transport.host_relay": has_relays})).run()
+    settings = {"transport.host_relay": has_relays, "sync.prefetch_depth": depth}
+    result = Simulation(create_late_scenario(settings)).run()
 
     assert not result.violations
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]
     assert forwarded
-    assert has_relays or any(rows and len(rows.list_positions()) for _, rows in reads)
+    assert depth or any(rows and len(rows.list_positions()) for _, rows in reads)
     assert len(result.get_records("checkpoint_saved")) > 2
 
 
-@pytest.mark.parametrize("options", [{}, {"needs_complete_steps": True}, {"has_table_momentum": True}])
+@pytest.mark.parametrize(
+    "options", [{}, {"needs_complete_steps": True}, {"has_table_momentum": True}]
+)
 def test_rollbacks_during_moves_keep_every_row(options):
     faults = [
         Fault("kill", "server:1", trigger_event="rows_moved", delay_s=0.7),

@@ -1,21 +1,24 @@
 """Tables of every movable kind, whose rows each site uses by region."""
 
 import sys
+from pathlib import Path
 
 import torch
 from torch import nn
 
 import ltps
 
+PATH = Path(__file__)
 WORKER_COUNT, REGION_SIZE, ID_COUNT = 3, 400, 300
-INITIALIZER = ltps.torch.uniform_initializer(-0.5, 0.5)
 
 
 class Model(nn.Module):
     def __init__(self):
         super().__init__()
         torch.manual_seed(0)
-        self.expiring = ltps.torch.DynamicEmbedding(16, admission_use_count=2, expiry_step_count=6)
+        self.expiring = ltps.torch.DynamicEmbedding(
+            16, seed=8, admission_use_count=2, expiry_step_count=6
+        )
         self.growing = ltps.torch.DynamicEmbedding(16, seed=9)
         self.momentum = nn.Embedding(WORKER_COUNT * REGION_SIZE, 16, sparse=True)
         self.rowwise = nn.Embedding(WORKER_COUNT * REGION_SIZE, 70, sparse=True)
@@ -29,7 +32,9 @@ class Model(nn.Module):
 
 def build_optimizers(model):
     return [
-        torch.optim.Adagrad(model.expiring.parameters(), 0.05, 0.05, initial_accumulator_value=1e-3),
+        torch.optim.Adagrad(
+            model.expiring.parameters(), 0.05, 0.05, initial_accumulator_value=1e-3
+        ),
         torch.optim.SparseAdam(model.growing.parameters(), 0.01, eps=1e-4),
         torch.optim.SGD(model.momentum.parameters(), 0.5, momentum=0.5),
         ltps.torch.RowwiseAdagrad(model.rowwise.parameters(), 0.02, eps=1e-4),
@@ -46,13 +51,16 @@ def load_batch(partition, step):
     return ids
 
 
-def main(max_norm):
+def main(first_step, max_norm):
     model = Model()
-    with ltps.torch.Trainer(model, build_optimizers(model)) as trainer:
-        for ids in trainer.iterate_batches(load_batch):
-            (loss := model(ids)).backward()
-            trainer.step(loss, **({"max_gradient_norm": max_norm} if max_norm else {}))
+    names = [f"{name}.weight" for name in ("momentum", "rowwise")]
+    get_ids = None if max_norm else lambda ids: dict.fromkeys(names, ids)
+    with ltps.torch.Trainer(model, build_optimizers(model), get_ids=get_ids) as trainer:
+        for ids in trainer.iterate_batches(
+            lambda partition, step: load_batch(partition, first_step + step)
+        ):
+            trainer.minimize_loss(model(ids), max_norm or None)
 
 
 if __name__ == "__main__":
-    main(float(sys.argv[1]))
+    main(int(sys.argv[1]), float(sys.argv[2]))

@@ -21,7 +21,7 @@ def add_row_moves(scenario: Scenario) -> Scenario:
         config = config.model_copy(update={"job": job})
     workload = dataclasses.replace(
         workload,
-        region_step_count=rng.choice([6, 12, 1000]),
+        region_step_count=rng.choice([20, 30]),
         counter_rows_per_step=24,
         counter_width=CELL_REUSE_PERIOD,
         embedding_row_count=240,

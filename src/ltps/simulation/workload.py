@@ -54,7 +54,7 @@ class WorkloadOptions:
     has_table_momentum: bool = False
     """Whether `embeddings` has SGD with momentum, which needs complete steps too."""
     region_step_count: int | None = None
-    """If it is set, each site prefers its own rows, and other ones after that many steps.
+    """If it is set, one site uses a row most, and the next one after that many steps.
 
     Workers likewise use the same rows of `row_counters` in every step, whose columns are the cells.
     """
@@ -99,30 +99,37 @@ class CountingWorkload:
         """Return the dense cell, followed by the cells of `row_counters`."""
         slot = worker_index * CELL_REUSE_PERIOD + step % CELL_REUSE_PERIOD
         dense_row, column = divmod(slot, DENSE_WIDTH)
-        row_count, row_column = self.options.counter_rows_per_step, 0
-        if period := self.options.region_step_count:
-            slot, row_column = (
-                (worker_index + step // period) % self._worker_count,
+        offsets = range(row_count := self.options.counter_rows_per_step)
+        cells = [(slot * row_count + offset, 0) for offset in offsets]
+        if self.options.region_step_count:
+            stride, column_index = (
+                -(-self._worker_count // self._site_count),
                 step % CELL_REUSE_PERIOD,
             )
+            slots = (worker_index + stride * self._count_shifts(item, step) for item in offsets)
+            cells = [
+                (item % self._worker_count * row_count + offset, column_index)
+                for offset, item in enumerate(slots)
+            ]
         return [
             (DENSE_SEGMENT, self.options.weight_row_count + dense_row, column),
-            *(
-                (ROW_COUNTER_SEGMENT, slot * row_count + offset, row_column)
-                for offset in range(row_count)
-            ),
+            *((ROW_COUNTER_SEGMENT, *cell) for cell in cells),
         ]
+
+    def _count_shifts(self, row: int, step: int) -> int:
+        """Return how often a row has passed to the next site. Rows do so at different steps."""
+        return (step + 7 * row) // (self.options.region_step_count or 1)
 
     def select_lookup_ids(self, partition: int, step: int) -> Ids:
         options = self.options
         indices = range(options.lookup_count)
         ids = {hash((partition, step, index)) % options.embedding_row_count for index in indices}
-        if period := options.region_step_count:
-            region = partition * self._site_count // self._worker_count + step // period
+        if options.region_step_count:
+            site = partition * self._site_count // self._worker_count
             ids = {
-                item
-                for item in ids
-                if (item - region) % self._site_count == 0 or item % 7 == step % 7
+                row
+                for row in ids
+                if self._count_shifts(row, step) % self._site_count == site or row % 7 == step % 7
             }
         return np.array(sorted(ids | {0, 1}), np.int64)  # Rows 0 and 1 are always shared.
 
