@@ -16,7 +16,8 @@ class Table:
 
     def train_steps(self, step_count, regions):
         """Return the remote share of the last step. Site i uses the ids of `regions[i]`."""
-        for self.step in range(self.step + 1, self.step + 1 + step_count):
+        for _ in range(step_count):
+            self.step += 1
             is_used = np.zeros((ROW_COUNT, SITE_COUNT), np.bool_)
             for site, (region, count) in enumerate(zip(regions, self.id_counts, strict=True)):
                 ranks = self.generator.uniform(ROW_COUNT**-0.05, 1, count) ** -20
