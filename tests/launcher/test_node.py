@@ -137,14 +137,16 @@ def test_hosts_leave_and_return_while_the_job_continues(jobs):
     coordinator.kill_host()
     coordinator = jobs.start_node(job_file, "coordinator", run_coordinator=True)
     replacement = jobs.start_node(job_file, "replacement", worker_count=1)
-    alone_step = coordinator.read_events("step_closed", worker_count=1)[-1]["step"]
+    alone_step = coordinator.read_events("step_closed", hop="shard", worker_count=1)[-1]["step"]
     coordinator.wait_for_step(alone_step + 1, worker_count=2)
     hosts = [remaining, replacement, coordinator]
     for host in hosts:
         host.signal_host(signal.SIGTERM)
     wait_for_exits(hosts, ExitCode.TERMINATED)
     assert len(coordinator.read_events("generation_started")) == 1
-    steps = [record["step"] for record in coordinator.read_events("step_closed", shard=0)]
+    steps = [
+        record["step"] for record in coordinator.read_events("step_closed", hop="shard", shard=0)
+    ]
     assert steps == list(range(len(steps)))
     assert coordinator.get_status()["saved_step"] > alone_step
 
