@@ -94,6 +94,7 @@ class Connection:
             self.site,
             host_id,
             local_index=0,
+            flows=loop.network,
         )
 
 

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from concurrent.futures import Future
 from pathlib import Path
 
@@ -76,9 +77,16 @@ class ForegroundJob:
         self._pid = os.getpid()
         self.client = WorkerClient(self._node, self._loop)
         set_rank_variables(0, 1, 0, 1)
-        threading.Thread(target=self._loop.run, args=[self._node], daemon=True).start()
+        threading.Thread(target=self._run_loop, daemon=True).start()
         threading.Thread(target=self._run_launcher, args=[record, directory], daemon=True).start()
         atexit.register(self._finish_job)
+
+    def _run_loop(self) -> None:
+        try:
+            self._loop.run(self._node)
+        except Exception:  # The script would wait for the loop forever.
+            print_error(traceback.format_exc().rstrip())
+            os._exit(ExitCode.FAILED)
 
     def _run_launcher(self, record: LaunchRecord, directory: Path) -> None:
         # In its own session, it does not receive the Ctrl-C that is meant for a debugger.

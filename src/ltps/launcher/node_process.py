@@ -99,8 +99,6 @@ class NodeProcess:
             requested_index=spec.requested_index,
             previous_index=_read_previous_index(_get_index_path(launch, spec)),
         )
-        if spec.role != "coordinator":
-            self.context = dataclasses.replace(self.context, flows=self.loop.network)
         self.host_network: HostNetwork | None = None
         self._arena: PayloadArena | None = None
         if listener := launch.get_relay_listener(spec):
