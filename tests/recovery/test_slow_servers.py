@@ -139,28 +139,35 @@ def test_moderate_load_during_a_checkpoint_moves_nothing(
     assert_detections(simulation, expected)
 
 
-def test_server_at_half_speed_keeps_its_shard_and_gets_its_slots_back():
+@pytest.mark.parametrize("slot_cost_s", [0, 0.03])
+def test_server_at_half_speed_sheds_slots_only_while_that_shortens_the_steps(slot_cost_s):
     simulation, speeds = start_simulation(step_count=150), {"server:1": 0.5}
-    plane = simulation.cluster.select_slots("server:1")[0].process.node.data_plane
+    process = simulation.cluster.select_slots("server:1")[0].process
+    plane, shares = process.node.data_plane, [0.5]
 
     def get_share(name: str) -> float:
         shares = plane.assignment.routings[0].compute_shares("a" if name in SERVERS[:2] else "b")
         return sum(share for peer, share in shares.items() if peer.name == name)
 
     def add_work() -> None:
-        """Unlike the coordinator's model, a shard costs as much as half of the slots."""
+        """Unlike in the coordinator's model, a shard costs as much as half of the slots."""
         for name in SERVERS:
-            if process := simulation.cluster.select_slots(name)[0].process:
-                process.endpoint.busy_time += 0.004 * (0.5 + get_share(name)) / speeds.get(name, 1)
+            if other := simulation.cluster.select_slots(name)[0].process:
+                other.endpoint.busy_time += 0.004 * (0.5 + get_share(name)) / speeds.get(name, 1)
+        if get_share("server:1") != shares[-1]:
+            shares.append(get_share("server:1"))
         simulation.scheduler.call_later(0.01, add_work)
 
+    def run_steps(count: int) -> None:
+        """The slow server takes longer for each step's gradients, the more slots it has."""
+        for _ in range(count):
+            simulation.run_until_version(simulation.highest_version + 1)
+            simulation.scheduler.run_until(lambda: False, 0.05)
+            process.pause(0.045 + slot_cost_s * 2 * get_share("server:1"))
+
     add_work()
-    assert simulation.scheduler.run_until(lambda: get_share("server:1") != 0.5, 5)
-    simulation.scheduler.run_until(lambda: False, 4)
-    assert 0.1 < get_share("server:1") < 0.3
+    run_steps(80)
+    assert shares == [0.5, pytest.approx(0.24, abs=0.02), 0] + [0.5] * (not slot_cost_s)
     speeds.clear()
     assert_detections(simulation, [])
-    assert get_share("server:1") == 0.5
-    changes = [item for item in simulation.records if item["event"] == "placement_changed"]
-    assert "server:1 has 50% of the speed" in changes[0]["reason"]
-    assert len(changes) <= 3
+    assert shares[3:] == [0.5]

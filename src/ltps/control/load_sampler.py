@@ -43,8 +43,9 @@ class LoadSampler:
         report.busy_s += self._previous_times[1] - previous[1]
         report.disk_busy_count += is_disk_busy
 
-    def take_report(self) -> LoadReport | None:
+    def take_report(self, step_s: float) -> LoadReport | None:
         report, self._report = self._report, LoadReport()
         report.server_backlog_counts = dict(self._backlog_counts.most_common(_MAX_REPORTED_COUNT))
+        report.step_s = step_s
         self._backlog_counts.clear()
         return report if report.sample_count else None

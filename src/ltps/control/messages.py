@@ -98,6 +98,8 @@ class LoadReport(msgspec.Struct, array_like=True):
     """The fraction of a server's clients in its site to which data was waiting."""
     server_backlog_counts: dict[int, int] = msgspec.field(default_factory=dict)
     """By index of a server in a worker's site: the samples in which data for it was waiting."""
+    step_s: float = 0
+    """A recent step's duration on a server's shards, or 0."""
 
 
 def get_shared_settings(config: JobConfig) -> dict[str, Any]:

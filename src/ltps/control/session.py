@@ -120,6 +120,9 @@ class SessionNode:
     def _get_steps(self) -> tuple[int, int] | None:
         return None
 
+    def _get_step_duration(self) -> float:
+        return 0
+
     def _is_idle(self) -> bool:
         return False
 
@@ -209,7 +212,7 @@ class SessionNode:
             is_script_waiting=self._is_script_waiting(),
             epoch=self._assignments.placement.epoch if self._assignments.placement else 0,
             is_idle=self._is_idle(),
-            load=self._load.take_report(),
+            load=self._load.take_report(self._get_step_duration()),
             probed_server_count=self._reported_server_count,
             unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
         )

@@ -324,7 +324,7 @@ class JobController:
             placement.update_placement(is_ending)
         self._run_generation(generation, checkpoints)
         if not (failure or is_ending) and generation.is_assignment_applied():
-            placement.start_change(self._slow_servers.estimator.speeds)
+            placement.start_change(self._slow_servers.speed_selector.speeds)
             self._slow_servers.exclude_slow_servers(
                 generation.placement, self.step or 0, checkpoints.is_copying()
             )

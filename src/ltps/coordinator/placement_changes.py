@@ -115,9 +115,10 @@ class PlacementController:
                 for item in change.handovers
             ] or ["aggregators moved"]
             reasons += [
-                f"{peer.name} has {speed:.0%} of the speed of its site's other servers"
-                for peer, speed in self._speeds.items()
-                if peer in routing.servers
+                f"{peer.name} is slow, and has {share:.0%} of the slots of site {peer.site}"
+                for peer in self._speeds
+                if peer in self._eligible[1]
+                for share in [routing.compute_shares(peer.site).get(peer, 0)]
             ]
         if servers is previous.servers and routings is previous.routings:
             return
@@ -169,7 +170,7 @@ class PlacementController:
         return None
 
     def start_change(self, speeds: dict[Peer, float]) -> None:
-        """Start the next batch of moves, at most one per server. See `SpeedEstimator.speeds`."""
+        """Start the next batch of moves, at most one per server. See `SpeedSelector.speeds`."""
         self._speeds = speeds
         generation, config, model = self._generation, self._cluster.config, self._cluster.model
         current, inputs = generation.placement.routings[0], (self._eligible, self._speeds)

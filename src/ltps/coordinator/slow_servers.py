@@ -12,7 +12,7 @@ from collections import Counter, defaultdict, deque
 from ltps.control.messages import LoadReport, Placement, Slot, SlowCause
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.member import Member
-from ltps.coordinator.server_speeds import SpeedEstimator
+from ltps.coordinator.server_speeds import SpeedSelector
 from ltps.logs.control_events import SlowServerDetected
 
 _WINDOW_TIMEOUT_COUNT = 1 / 3
@@ -44,7 +44,7 @@ class SlowServerDetector:
         self._history: dict[tuple[Member, SlowCause], deque[tuple[float, float]]] = {}
         """By window: the server's fraction, and that of comparable servers."""
         self._detections: dict[Slot, list[SlowCause]] = defaultdict(list)
-        self.estimator = SpeedEstimator()
+        self.speed_selector = SpeedSelector()
         """A server that is less slow than an excluded one only gets fewer slots."""
 
     def exclude_slow_servers(self, placement: Placement, step: int, is_copying: bool) -> None:
@@ -71,12 +71,16 @@ class SlowServerDetector:
         ]
         previous, self._history = self._history, {}
         fractions = self._compute_fractions(servers)
-        if len(placement.routings) == 1 and not is_copying:
+        step_times_s = [
+            item.step_s for key in servers for item in self._reports[key] if item.step_s
+        ]
+        if len(placement.routings) == 1 and step_times_s and not is_copying:
             cluster = self._cluster.config.cluster
-            self.estimator.add_window(
+            self.speed_selector.add_window(
                 placement.routings[0],
                 min(len(cluster.sites), cluster.shard_count),
                 {member.peer: fraction for member, fraction in fractions["cpu"].items()},
+                statistics.median(step_times_s),
             )
         for member in servers:
             for cause, values in fractions.items():
@@ -86,6 +90,9 @@ class SlowServerDetector:
                 if is_copying and cause == "cpu":
                     limit = min(_MIN_RATIO * reference, _SATURATED_FRACTION)
                     reference = reference if values[member] > limit else math.inf
+                elif cause == "cpu" and self.speed_selector.is_undecided(member.peer):
+                    is_far_slower = values[member] > _MIN_RATIO * reference
+                    reference = reference if is_far_slower else math.inf
                 history = previous.get((member, cause), deque(maxlen=_WINDOW_COUNT))
                 history.append((values[member], reference))
                 self._history[member, cause] = history

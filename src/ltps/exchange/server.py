@@ -215,6 +215,11 @@ class ServerExchange:
         owners = (owner for owner in self._list_owners() if owner.is_started)
         return {shard: owner.version for owner in owners for shard in owner.shards}
 
+    def get_step_duration(self) -> float:
+        """Return the seconds of a recent step of this server's shards, or 0."""
+        durations = (hops.context.step_s for hops in self._hops if hops.owner)
+        return next((item for item in durations if item < math.inf), 0)
+
     def get_published_version(self, shard: int) -> int:
         return owner.published_version if (owner := self._get_owner(shard)) else 0
 

@@ -113,6 +113,9 @@ class ServerNode(SessionNode):
         steps = self.data_plane.get_steps().values()
         return (min(steps), max(steps)) if steps else None
 
+    def _get_step_duration(self) -> float:
+        return self.data_plane.get_step_duration() if self.data_plane else 0
+
     def _is_idle(self) -> bool:
         if self.data_plane is None or not self.data_plane.is_idle:
             self._work_time = self._clock.now

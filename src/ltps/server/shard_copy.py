@@ -1,5 +1,6 @@
 """Copies a live shard: a snapshot, rounds of its changed rows, and one after its last step."""
 
+import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -136,7 +137,6 @@ class OutgoingCopy:
 class IncomingCopy:
     def __init__(self, host: ShardHost, handover: messages.Handover) -> None:
         self.handover = handover
-        self.state = ShardState(host.layout, handover.shard, has_default_rows=False)
         self.final_state: messages.FinalState | None = None
         """Set once `state` has all changes."""
         self.worker_states: list[WorkerState] = []
@@ -145,6 +145,11 @@ class IncomingCopy:
         self._held_pieces: dict[int, messages.HandoverData] = {}
         self._piece_count = 0
         host.send_to_leader(messages.HandoverReport(handover, "accepted"))
+
+    @functools.cached_property
+    def state(self) -> ShardState:
+        """The first round creates it, on the executor: that touches all its memory."""
+        return ShardState(self._host.layout, self.handover.shard, has_default_rows=False)
 
     def handle_data(self, piece: messages.HandoverData) -> None:
         self._held_pieces[piece.index] = piece
