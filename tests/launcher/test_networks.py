@@ -85,6 +85,7 @@ def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
     network.set_loss(20)
     script = create_script("model = torch.nn.Linear(1000, 1000)")
     settings = {"cluster.sites": ["a", "b"], "sync.step_deadline_ms": 100, "sync.loss_limit": 0.05}
+    settings |= {"transport.encoding": "compact"}
     prober = start_doctor(0, jobs.write_job(script, settings), "--peer", peer)
     prober.wait_for_exit(1)
     output = prober.read_output()
