@@ -97,8 +97,9 @@ def test_loss_within_the_limit_waits_for_a_silent_node_only_at_the_bound(silent_
     slow_steps = {item["step"] for item in steps[1:-1] if item["interval_ms"] > 300}
     # The last step waits for everyone.
     assert slow_steps <= bound_steps and len(slow_steps) == (silent_node == "reader")
-    # The paused reader is omitted from `sync.staleness_bound` steps of at least 200 ms.
-    assert max(item["interval_ms"] for item in steps[1:-1]) <= 2000 - 2 * 200
+    # The paused reader is omitted from `sync.staleness_bound` steps of 210 ms. It then computes
+    # the rest of its batch, which takes at most 33 ms.
+    assert max(item["interval_ms"] for item in steps[1:-1]) <= 2000 - 2 * 210 + 33
 
 
 def test_worker_that_is_lost_before_its_first_push_counts_until_its_eviction_is_announced():
@@ -232,13 +233,12 @@ def test_message_that_only_a_lost_relay_accepted_is_not_accepted_twice():
 
 def test_server_that_joins_as_the_coordinator_fails_delays_no_step():
     faults = [Fault("kill", "server:1", 0.2)]
-    simulation = create_simulation(
-        faults, {"cluster.server_count": 2}, rules=[FaultRule(source="worker", drop=0.1)]
-    )
+    settings = {"cluster.server_count": 2, "sync.aggregation": False}  # No route changes.
+    simulation = create_simulation(faults, settings, rules=[FaultRule(source="worker", drop=0.1)])
     [slot] = simulation.cluster.select_slots("server:0")
     simulation.run_until_version(1)
     assert simulation.scheduler.run_until(
-        lambda: slot.process.node.data_plane.assignment.epoch == 2, 5
+        lambda: slot.process.node._assignments.placement.epoch == 2, 5
     )
     simulation.faults.inject_fault(Fault("kill", "coordinator", 1))
     result = run_to_end(simulation)

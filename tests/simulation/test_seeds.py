@@ -12,6 +12,7 @@ from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.scenario import FaultKind, has_correlated_loss, is_congested
 
 SEEDS = range(200)
+in_drawn_encodings = pytest.mark.parametrize("simulated_encoding", ["fp32"], indirect=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -35,6 +36,7 @@ def test_workers_rejoin_after_a_relayed_worker_was_lost_at_the_final_version():
     assert not Simulation(scenario, keeps_records=False).run().violations
 
 
+@in_drawn_encodings
 def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     scenarios.append(generate_handover_scenario(0, has_relays=True))  # Run by test_relays.py.
@@ -44,6 +46,7 @@ def test_seeds_cover_every_fault_kind_and_vary_every_data_plane_setting():
             assert len({getattr(getattr(item.config, section), key) for item in scenarios}) > 1, key
 
 
+@in_drawn_encodings
 def test_seeds_cover_congested_links_correlated_loss_and_lagging_workers():
     scenarios = [generate_scenario(seed) for seed in SEEDS]
     for has_condition in is_congested, has_correlated_loss:
@@ -51,6 +54,7 @@ def test_seeds_cover_congested_links_correlated_loss_and_lagging_workers():
     assert sum(bool(item.workload.lag_factors) for item in scenarios) >= 20
 
 
+@in_drawn_encodings
 def test_trace_is_identical_in_separate_processes():
     seed = max(SEEDS[:20], key=lambda seed: len(generate_scenario(seed).faults))
 

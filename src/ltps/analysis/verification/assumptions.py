@@ -154,7 +154,7 @@ class DeadlineMiss(MissWindow):
         return script_ms + self._leader_absence_ms
 
     def _find_computing_worker(self) -> LateWorkers:
-        """Return the longest script time of a gradient that this step was the last to wait for.
+        """Return the longest delay of a gradient that this step was the last to wait for.
 
         A worker's interval ends with its push, which follows the previous step's close.
         """
@@ -165,9 +165,10 @@ class DeadlineMiss(MissWindow):
                 workers = self._list_computing_workers(step, origin_step)
                 workers = self._select_required_senders(workers, step)
                 for delay in (item for item in origin.delays if item.node in workers):
-                    script_ms = delay.script_ms - self._sum_spent_script_ms(delay.node, origin_step)
+                    spent_ms = self._sum_spent_script_ms(delay.node, origin_step)
+                    delay_ms = delay.script_ms + delay.paused_ms - spent_ms
                     text = f"{delay.node} was still computing at the staleness bound"
-                    result = max(result, LateWorkers(script_ms, text, (delay.node,)))
+                    result = max(result, LateWorkers(delay_ms, text, (delay.node,)))
         return result
 
     def _list_computing_workers(self, step: int, origin_step: int) -> frozenset[str]:

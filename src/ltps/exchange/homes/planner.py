@@ -86,7 +86,9 @@ class MovePlanner:
         if not version % _MEMORY_CHECK_STEP_COUNT and self._get_shard_size() > NEGLIGIBLE_SIZE:
             available_bytes, total_bytes = read_memory_limit()
             self._has_memory = available_bytes > MIN_FREE_MEMORY_FRACTION * total_bytes
-        step, (segments, ids, homes) = version + self._lead, _concatenate_moves(moves)
+        step = version + self._lead
+        is_trained = step < (context.config.job.step_count or math.inf)
+        segments, ids, homes = _concatenate_moves(moves if is_trained else [])
         self._send_announcements(step, step, segments, ids, homes)
         shards, targets = layout.slot_shards[homes, layout.compute_slots(segments, ids)], {}
         for number, part in split_by_label(

@@ -158,8 +158,8 @@ class CloseRule:
 
         1. A flush waits for everything, and for the eviction of a worker that has exited. At a
            staleness bound of 0, every step waits for all that can still arrive.
-        2. A worker is waited for in its first step, and in a model that needs complete steps.
-           Without a deadline, so are that model's lost chunks.
+        2. Every worker is waited for in a generation's first step, and in all complete steps.
+           Without a deadline, so are the lost chunks of complete steps.
         3. The site's missing fraction must be within the loss limit.
         4. Lost chunks are waited for until the timer expires; see `_find_stalled_messages`.
         5. A late worker is waited for until the timer expires, or until shortly after a quorum if
@@ -171,10 +171,10 @@ class CloseRule:
         if not (status.missing_workers or status.lost_count or status.partials):
             return math.inf if is_exact else now  # A client's last, empty message is outstanding.
         is_complete = self._inbox.needs_complete_steps
-        required_workers = -1 if is_complete else self._roster.get_starting_workers(inbox.step)
+        needs_all_workers = is_complete or inbox.step == self._context.assignment.first_step
         if (
             is_exact
-            or absent_workers & required_workers
+            or (absent_workers and needs_all_workers)
             or (is_complete and gathering.outstanding and not self._sync.step_deadline_ms)
             or self.limit.is_exceeded(status)
         ):

@@ -105,9 +105,6 @@ class Roster:
         """Return the union over the clients: two aggregators of a site have the same workers."""
         return functools.reduce(operator.or_, self.get_due_clients(step).values(), 0)
 
-    def get_starting_workers(self, step: int) -> int:
-        return create_mask(item for item in self.iterate_members() if item.first_step == step)
-
     def has_members_from(self, step: int) -> bool:
         """Return whether any worker may be due in `step` or later."""
         stop_steps = (member.stop_step for member in self.iterate_members())
