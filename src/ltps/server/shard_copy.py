@@ -28,6 +28,8 @@ _MAX_ROUND_COUNT = 12
 _MIN_SHRINK_FACTOR = 0.9
 """A copy has caught up once a round is not smaller than the previous one by this factor."""
 _COPY_TIMEOUT_COUNT = 5
+_SNAPSHOT_BYTES_PER_S = 32 << 20
+"""It leaves both event loops to the steps. Later rounds must outpace the shard's changes."""
 
 
 @dataclass
@@ -49,11 +51,11 @@ class OutgoingCopy:
         self.frozen_s: float | None = None
         """From `freeze_time` until the target had the last round."""
         self._host = host
-        self._activity_time = host.clock.now
+        self._start_time = self._activity_time = host.clock.now
         self._sent_count = self._acknowledged_count = 0
         self._round_count = self._round_size = self._round_step = 0
         self._pieces: Iterator[messages.HandoverData] = iter(())
-        self._has_caught_up = self._has_timed_out = False
+        self._has_caught_up = self._has_timed_out = self._is_round_sent = False
         self._state_indexes: dict[WorkerState, int] = {}
         """Of the workers' states that were sent, which move with shard 0."""
         state = host.exchange.states[handover.shard]
@@ -71,11 +73,14 @@ class OutgoingCopy:
     def advance_copy(self) -> None:
         """Keep the target within a round of the shard, until `send_last_round`."""
         host, handover = self._host, self.handover
+        self._send_pieces()
         if self._acknowledged_count < self._sent_count:
             is_late = host.clock.has_elapsed(self._activity_time, _COPY_TIMEOUT_COUNT)
             if is_late and not self._has_timed_out:  # The leader may have committed the handover.
                 self._has_timed_out, error = True, f"{handover.target.name} acknowledges no data"
                 host.send_to_leader(messages.HandoverReport(handover, "failed", error))
+        elif not self._is_round_sent:
+            self._activity_time = host.clock.now
         elif not self._has_caught_up:
             size, max_size = self._changes.get_size(), _MIN_SHRINK_FACTOR * self._round_size
             if RANGE_SIZE < size < max_size and self._round_count < _MAX_ROUND_COUNT:
@@ -114,19 +119,23 @@ class OutgoingCopy:
         )
         self._send_pieces()
 
+    def _may_send_piece(self) -> bool:
+        budget = _SNAPSHOT_BYTES_PER_S * (self._host.clock.now - self._start_time)
+        has_budget = self._round_count > 1 or self._round_size <= budget
+        return has_budget and self._sent_count - self._acknowledged_count < WINDOW_RANGE_COUNT
+
     def _send_pieces(self) -> None:
         """Encode on the event loop: the executor may be waiting for the very disk that is slow."""
         network, target_id = self._host.context.network, self.handover.target.peer_id
         priority = Priority.BULK if self.freeze_time is None else Priority.CONTROL
         try:
-            while self._sent_count - self._acknowledged_count < WINDOW_RANGE_COUNT and (
-                piece := next(self._pieces, None)
-            ):
+            while self._may_send_piece() and (piece := next(self._pieces, None)):
                 piece = msgspec.structs.replace(
                     piece, index=self._sent_count, is_urgent=self._has_caught_up
                 )
                 self._sent_count += 1
                 self._round_size += len(piece.data)
+                self._is_round_sent = piece.is_round_end
                 network.send_message(target_id, piece, priority)
         except NonFiniteStateError as error:
             self._sent_count += 1  # The round never ends.
