@@ -1,12 +1,23 @@
 """Faults in the phases of a handover, on the simulated clock."""
 
+import dataclasses
+import random
+from unittest.mock import Mock
+
+import msgspec
 import pytest
 
+from ltps.control.peer_list import AssignmentDecoder
+from ltps.coordinator import placement_changes
+from ltps.coordinator.placement_changes import PlacementController
+from ltps.exchange.client.upstreams import Upstreams
 from ltps.exchange.owner.owner import Owner
+from ltps.exchange.wire.messages import JoinOffer
 from ltps.server.shard_copy import IncomingCopy, OutgoingCopy
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import HANDOVER_PHASES, generate_handover_scenario
 from ltps.simulation.home_generator import add_row_moves
+from ltps.simulation.restart_generator import generate_restart_scenario
 from ltps.simulation.workload import WorkloadOptions
 
 DRAIN = Fault("drain", "server:1", delay_s=0.1)
@@ -109,6 +120,54 @@ def test_worker_that_returns_to_other_servers_knows_its_first_absent_step(monkey
     steps = [item["step"] for item in result.get_records("worker_step", node="worker:7")]
     first_step = result.get_records("shard_activated")[0]["step"]
     assert exchange.first_absent_step - 1 == max(step for step in steps if step < first_step) >= 4
+
+
+def test_final_rows_are_read_although_only_the_servers_learn_of_the_old_routings_end(monkeypatch):
+    apply_change = AssignmentDecoder.apply_change
+
+    def keep_old_routing(decoder, change):
+        if change.unread_count is None and decoder.placement and decoder.placement.routings[1:]:
+            change = msgspec.structs.replace(change, placement=None)
+        return apply_change(decoder, change)
+
+    monkeypatch.setattr(AssignmentDecoder, "apply_change", keep_old_routing)
+    monkeypatch.setattr(Owner, "hold_steps", lambda owner, lead_s: 30)
+    monkeypatch.setattr(placement_changes, "_LINGER_TICK_COUNT", 0)
+    config, workload = create_config({"job.step_count": 30}), WorkloadOptions(reads_final_rows=True)
+    result = run_scenario(Scenario(config=config, workload=workload, faults=[DRAIN]))
+    assert result.violations == []
+    assert result.counts["final_rows"] and result.get_records("shard_released")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_workers_restart_while_the_slots_keep_moving(monkeypatch, seed):
+    start_change = PlacementController.start_change
+
+    def start_random_change(controller, speeds):
+        placement = controller._generation.placement
+        rng = random.Random(placement.epoch)
+        start_change(controller, {peer: rng.choice([0.001, 0.5, 1]) for peer in placement.servers})
+
+    monkeypatch.setattr(PlacementController, "start_change", start_random_change)
+    scenario = generate_restart_scenario(seed, has_relays=seed % 2 == 1)
+    cluster = scenario.config.cluster
+    cluster = cluster.model_copy(update={"server_count": cluster.get_server_count() + 2})
+    config = scenario.config.model_copy(update={"cluster": cluster})
+    result = run_scenario(dataclasses.replace(scenario, config=config))
+    assert result.violations == []
+    assert result.get_records("placement_changed")
+
+
+def test_worker_whose_offer_is_the_next_routings_first_step_does_not_wait_for_its_start():
+    """Another hop of the old routing may hold its last step for the worker."""
+    upstreams = Upstreams.__new__(Upstreams)
+    upstreams._context = Mock()
+    upstreams._upstreams = [
+        Mock(get_offer=lambda _: JoinOffer(7, 4)),
+        Mock(get_offer=lambda _: JoinOffer(7, 0, is_provisional=True), context=Mock(first_step=7)),
+    ]
+    offer = upstreams.get_offer(b"")
+    assert (offer.first_step, offer.first_absent_step) == (7, 4)
 
 
 def test_worker_states_move_before_shard_0_freezes(monkeypatch):

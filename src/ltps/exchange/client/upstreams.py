@@ -96,6 +96,11 @@ class Upstreams:
         for upstream in self._upstreams:
             if upstream.context.routing_number == state.routing_number:
                 upstream.handle_state(source, state)
+        has_ended = (
+            state.has_ended and self._upstreams[0].context.routing_number == state.routing_number
+        )
+        if has_ended and len(self._upstreams) > 1:
+            self._remove_oldest_upstream()
 
     def get_offer(self, worker_id: PeerId) -> JoinOffer | None:
         """A routing that has not started must also offer, so that it waits for the worker."""
@@ -105,8 +110,11 @@ class Upstreams:
         if offer is None or not offer.is_provisional or self._context.identity.role == "server":
             return offer
         earlier = self._upstreams[0].get_offer(worker_id)
-        is_usable = earlier and earlier.first_step < newest.context.first_step
-        return earlier if is_usable else None
+        if earlier is None or earlier.is_provisional:
+            return None
+        if earlier.first_step < newest.context.first_step:
+            return earlier
+        return earlier.merge_hops(offer)
 
     def get_settled_step(self) -> int:
         """Return a step below which owners have applied all gradients."""

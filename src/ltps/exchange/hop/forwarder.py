@@ -423,6 +423,10 @@ class Forwarder(Hop):
         """Call this on an aggregator once the owners have applied all steps of its routing."""
         stop_step = int(self._context.stop_step)
         self.log_closed_steps(now, stop_step)
+        for peer_id, client in self.roster.clients.items():
+            if client.sent_state and not client.is_removed:
+                state = msgspec.structs.replace(client.sent_state, has_ended=True)
+                self._context.send_message(peer_id, state)
         self._log.close("shutdown")
         self.upstream.account.close(self._log.shards[0], stop_step, "shutdown")
 

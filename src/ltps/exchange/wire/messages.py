@@ -65,6 +65,8 @@ class HopState(RoutingMessage, frozen=True):
     """Owners have applied all gradients below it. It follows only flushes and members' ends."""
     evicted_ids: list[PeerId]
     """The members of a relay that it must remove."""
+    has_ended: bool = False
+    """The routing answers no further read. The client may get no assignment that says so."""
 
 
 class AssignmentRelayed(Message, frozen=True):
