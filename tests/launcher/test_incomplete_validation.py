@@ -65,9 +65,10 @@ checkpoint.log_metrics({"score": 0.5})
 
 def test_verdict_warns_of_an_evaluation_that_a_signal_ended(jobs):
     statements = """
-if not marker.exists():
-    marker.touch()
+if not marker.with_name("killed").exists():
+    marker.with_name("killed").touch()
     os.kill(os.getpid(), 9)
+marker.touch()  # The launcher has seen that exit, and cannot take it for its own stop signal.
 checkpoint.log_metrics({"score": 1.0})
 """
     job = jobs.run_job(write_evaluated_job(jobs, statements))

@@ -9,7 +9,6 @@ step N to the wrong servers, however late it learns of the change.
 import msgspec
 
 from ltps.link.interfaces import Peer
-from ltps.tensors.slots import SLOT_COUNT
 
 
 class SlotRange(msgspec.Struct, frozen=True, array_like=True):
@@ -38,8 +37,8 @@ class Routing(msgspec.Struct, frozen=True):
     def compute_shares(self, site: str) -> dict[Peer, float]:
         """Return the fraction of the slots that each server aggregates for `site`."""
         shares, start = dict[Peer, float](), 0
-        for item in self.aggregators.get(site, ()):
-            shares[item.server] = shares.get(item.server, 0) + (item.stop - start) / SLOT_COUNT
+        for item in (ranges := self.aggregators.get(site, [])):
+            shares[item.server] = shares.get(item.server, 0) + (item.stop - start) / ranges[-1].stop
             start = item.stop
         return shares
 
