@@ -94,5 +94,4 @@ that an aggregator now logs. Not all were diagnosed.
 - The limit on discards is gone, since nothing is discarded.
 - A message lists its contributors, but nothing checks them for overlap, and senders keep nothing for a resend.
 - The promise checker reports unlogged loss in `test_every_step_meets_the_deadline_under_sustained_loss`.
-- A script can read a [pending parameter](worker-tiles.md#pending-parameters) through a saved reference.
 - Nothing larger than `reference` has run on it.
