@@ -82,9 +82,9 @@ def test_servers_of_a_site_finish_together_with_few_ranges(owners, eligible, spe
             work = compute_owner_work(owners, peer, 3) + 0.65 * (shares[peer] + extra_share)
             return work / speeds.get(peer, 1)
 
-        # Moving a tenth of the slots to any other server would make that one the last.
-        assert max(compute_duration(peer, -0.05) for peer in shares) <= min(
-            compute_duration(peer, 0.05) for peer in servers
+        # Moving a fifth of the slots to any other server would make that one the last.
+        assert max(compute_duration(peer, -0.1) for peer in shares) <= min(
+            compute_duration(peer, 0.1) for peer in servers
         )
 
 
@@ -94,6 +94,14 @@ def test_only_the_slots_of_a_removed_servers_site_change(owners, removed):
     old, new = (plan_aggregators(layout, owners, peers, {}) for peers in (PEERS, eligible))
     assert removed not in compute_shares(new.pop(removed.site))
     assert new == {site: ranges for site, ranges in old.items() if site != removed.site}
+
+
+def test_slow_servers_slots_go_to_few_others_in_a_large_site():
+    peers = [Peer(bytes([i]), ("127.0.0.1", i), "server", i, "a") for i in range(21)]
+    ranges = plan_aggregators(Layout(ModelSpec((), ()), 21), peers, peers, {peers[5]: 0.5})["a"]
+    shares = compute_shares(ranges)
+    assert len(ranges) == 21 + 4
+    assert shares[peers[5]] < 0.3 / 21 and max(shares.values()) < 1.25 / 21
 
 
 def test_server_at_half_speed_keeps_its_shard_and_few_slots():

@@ -141,7 +141,7 @@ def test_moderate_load_during_a_checkpoint_moves_nothing(
 
 @pytest.mark.parametrize("slot_cost_s", [0, 0.03])
 def test_server_at_half_speed_sheds_slots_only_while_that_shortens_the_steps(slot_cost_s):
-    simulation, speeds = start_simulation(step_count=150), {"server:1": 0.5}
+    simulation, speeds = start_simulation(step_count=170), {"server:1": 0.5}
     process = simulation.cluster.select_slots("server:1")[0].process
     plane, shares = process.node.data_plane, [0.5]
 
@@ -167,7 +167,7 @@ def test_server_at_half_speed_sheds_slots_only_while_that_shortens_the_steps(slo
 
     add_work()
     run_steps(80)
-    assert shares == [0.5, pytest.approx(0.24, abs=0.02), 0] + [0.5] * (not slot_cost_s)
+    assert shares == [0.5, pytest.approx(0.24, abs=0.02)] + [0, 0.5] * (not slot_cost_s)
     speeds.clear()
     assert_detections(simulation, [])
-    assert shares[3:] == [0.5]
+    assert len(shares) == 4 - bool(slot_cost_s) and shares[-1] == 0.5

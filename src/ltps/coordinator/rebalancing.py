@@ -1,5 +1,6 @@
 """Plans the smallest changes that spread the shards evenly, and the slots by speed."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -10,8 +11,8 @@ from ltps.tensors.slots import SLOT_COUNT, divide_slots
 
 OWNER_WORK_FRACTION = 0.35
 """Of the work of a site's servers, if it has its share of the shards. The rest is aggregation."""
-_MIN_RANGE_FRACTION = 1 / 32
-"""Of a server's even share. A smaller range is not worth its messages."""
+_MIN_RANGE_FRACTION = 1 / 5
+"""Of a server's even share. Each range that it gives away costs its slots' owners messages."""
 
 
 def plan_shard_moves(
@@ -102,15 +103,17 @@ def _resize_ranges(ranges: list[tuple[Peer, range]], shares: dict[Peer, float]) 
 
     for peer, slots in ranges:
         excess = min(max(-deficits[peer], 0), len(slots))
-        excess = (
-            0 if excess < min_size else excess if len(slots) - excess > min_size else len(slots)
-        )
+        if excess < min_size / 2:
+            excess = 0
+        elif len(slots) - excess < min_size / 2:
+            excess = len(slots)
         deficits[peer] += excess
         if (start := slots.stop - excess) > slots.start:
             add_range(peer, start)
         while start < slots.stop:
             taker, rest = max(deficits, key=deficits.__getitem__), slots.stop - start
-            size = deficits[taker] if min_size < deficits[taker] < rest - min_size else rest
+            size = max(deficits[taker], math.ceil(min_size))
+            size = size if size < rest - min_size / 2 else rest
             deficits[taker] -= size
             add_range(taker, start := start + size)
     return result

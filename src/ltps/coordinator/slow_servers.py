@@ -26,6 +26,8 @@ _SATURATED_FRACTION = 0.95
 """Replicas load the servers unevenly, so while they are copied, the difference also needs this."""
 _MIN_FRACTIONS: dict[SlowCause, float] = {"cpu": 0.15, "link": 0.2, "disk": 0.5}
 _MAX_SLOW_SERVER_FRACTION = 0.25
+_OVERLOAD_FRACTION, _OVERLOAD_RATIO = 0.85, 4
+"""Below both, a shard is faster on its slow server than on one that has a shard already."""
 _DESCRIPTIONS = {
     "cpu": "its event loop was busy or waiting for a CPU",
     "link": "its transfers within its site were waiting",
@@ -97,7 +99,7 @@ class SlowServerDetector:
                 history.append((values[member], reference))
                 self._history[member, cause] = history
             if finding := self._find_cause(member):
-                self._exclude_server(member, finding)
+                self._exclude_server(member, finding, placement)
         # A server that is too slow to report in every window keeps its history.
         self._history = {
             key: value for key, value in previous.items() if key[0].is_responsive
@@ -141,12 +143,24 @@ class SlowServerDetector:
                 return "cpu" if fraction > reference + _MIN_DIFFERENCE / 2 else cause
         return None
 
-    def _exclude_server(self, member: Member, cause: SlowCause) -> None:
+    def _has_spare(self, member: Member, placement: Placement) -> bool:
+        """Return whether the exclusion of `member` would give no server a further shard."""
+        spare_count = sum(
+            item.peer.site == member.peer.site and item.peer not in placement.shard_servers
+            for item in self._cluster.servers
+            if item is not member and not item.exclusion
+        )
+        return spare_count >= placement.shard_servers.count(member.peer)
+
+    def _exclude_server(self, member: Member, cause: SlowCause, placement: Placement) -> None:
         servers = self._cluster.servers
         slow_count = sum(item.exclusion in _MIN_FRACTIONS for item in servers)
         if slow_count >= max(1, _MAX_SLOW_SERVER_FRACTION * len(servers)):
             return
         fraction, reference = self._get_medians(member, cause)
+        is_overloaded = fraction >= min(_OVERLOAD_FRACTION, _OVERLOAD_RATIO * reference)
+        if cause == "cpu" and not (is_overloaded or self._has_spare(member, placement)):
+            return
         reason = (
             f"{_DESCRIPTIONS[cause]} {fraction:.0%} of the time, "
             f"against {reference:.0%} on comparable servers"

@@ -83,16 +83,18 @@ class Context:
         self._serial_numbers = itertools.count()
         self._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
 
-    def _create_directory(self) -> Directory:
-        return Directory(self.topology, self.identity.peer_id, self.first_step, self.config.sync)
+    def _create_directory(self, previous: Directory | None = None) -> Directory:
+        peer_id, sync = self.identity.peer_id, self.config.sync
+        return Directory(self.topology, peer_id, self.first_step, sync, previous)
 
-    def derive_context(self, routing: Routing) -> "Context":
+    def derive_context(self, routing: Routing, previous: "Context | None" = None) -> "Context":
+        """`previous` is a server's context of the routing before `routing`."""
         context = copy.copy(self)
         context.routing, context.routing_number = routing, routing.number
         context.first_step, context.stop_step = routing.first_step, math.inf
         if routing is not self.routing:
             context.topology = Topology(self.config, self.layout, routing)
-        context.directory = context._create_directory()
+        context.directory = context._create_directory(previous.directory if previous else None)
         context._tag_prefix = (self.generation & _GENERATION_MASK) << _GENERATION_SHIFT
         context._tag_prefix |= (routing.number & _ROUTING_MASK) << _ROUTING_SHIFT
         return context

@@ -41,10 +41,6 @@ class _Hops:
         elif isinstance(message, ClientState):
             if hop := owner if message.level == Level.OWNER else aggregator:
                 hop.handle_client_state(message)
-        elif isinstance(message, MovesAnnounced):
-            self.context.directory.add_announcement(source, message)
-            for listener in filter(None, (aggregator, owner)):
-                listener.follow_directory()
         elif isinstance(message, LateRowsForwarded) and owner:
             owner.handle_late_rows(source, message)
         elif isinstance(message, StepRequested) and owner:
@@ -112,6 +108,8 @@ class ServerExchange:
             states = self.states | self.incoming_states
             hops.owner = Owner(context, {shard: states[shard] for shard in shards}, workers)
             hops.owner.continue_hop(previous.owner)
+            if previous.owner:
+                hops.owner.mover.planner.continue_counts(previous.owner.mover.planner)
             hops.owner.request_steps(self._requested_stop_step)
             if self._snapshot_request:
                 hops.owner.request_snapshot(*self._snapshot_request)
@@ -128,9 +126,10 @@ class ServerExchange:
         self.assignment = self._context.assignment = assignment
         for routing in assignment.routings:
             if routing.number > self._hops[-1].context.routing_number:
-                self._hops[-1].context.stop_step = routing.first_step
+                previous = self._hops[-1].context
+                previous.stop_step = routing.first_step
                 self.release_steps()
-                self._add_hops(self._context.derive_context(routing), assignment.workers)
+                self._add_hops(self._context.derive_context(routing, previous), assignment.workers)
         while self._hops[0].context.routing_number < assignment.routings[0].number:
             self._remove_oldest_hops()
         for hops in self._hops:
@@ -269,6 +268,10 @@ class ServerExchange:
             return
         if message.routing_number > self._hops[-1].context.routing_number:
             self._early_inputs.append(lambda: self.handle_message(source, message, self._now))
+        elif isinstance(message, MovesAnnounced):
+            self._hops[-1].context.directory.add_announcement(source, message)
+            for hop in (*self._list_aggregators(), *self._list_owners()):
+                hop.follow_directory()
         for hops in self._hops:
             if hops.context.routing_number == message.routing_number:
                 hops.handle_message(source, message)

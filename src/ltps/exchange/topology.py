@@ -12,6 +12,7 @@ from ltps.config.schema import JobConfig
 from ltps.exchange.plans.plan import Mask
 from ltps.exchange.routing import Routing
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
+from ltps.link.interfaces import PeerId
 from ltps.tensors.dense_tiles import list_dense_tiles
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
 
@@ -20,7 +21,7 @@ class Topology:
     def __init__(self, config: JobConfig, layout: Layout, routing: Routing) -> None:
         self.layout = layout
         self._config = config
-        self._routing, shard_servers = routing, routing.shard_servers
+        self.routing, shard_servers = routing, routing.shard_servers
         self.servers = routing.servers
         self.owners = list(dict.fromkeys(shard_servers))
         """The first of `servers`."""
@@ -36,7 +37,7 @@ class Topology:
     def get_slot_map(self, site: str) -> Ids:
         """Return, by slot, the number of the aggregator that the workers of `site` use."""
         if site not in self._slot_maps:
-            if ranges := self._routing.aggregators.get(site):
+            if ranges := self.routing.aggregators.get(site):
                 numbers = [self.numbers[item.server.peer_id] for item in ranges]
                 sizes = np.diff([item.stop for item in ranges], prepend=0)
                 self._slot_maps[site] = np.repeat(numbers, sizes)
@@ -46,12 +47,12 @@ class Topology:
 
     def has_aggregators(self, site: str) -> bool:
         """Return False if the workers of `site` send to the rows' default owners."""
-        return bool(self._routing.aggregators.get(site))
+        return bool(self.routing.aggregators.get(site))
 
     def get_log_shard(self, number: int) -> int:
         """Return the server's lowest shard, or else a number that follows all shards."""
         if number < len(self.owners):
-            return self._routing.shard_servers.index(self.owners[number])
+            return self.routing.shard_servers.index(self.owners[number])
         return self.layout.shard_count + self.servers[number].index
 
     def locate_aggregators(self, site: str, segments: Ids | int, ids: Ids) -> Ids:
@@ -97,6 +98,10 @@ class Topology:
     def _find_known_slots(self, number: int) -> Mask:
         """Return the slots that a server aggregates or may own. It knows their rows' homes."""
         return np.any(self._server_maps == number, axis=0)
+
+    def find_known_slots(self, peer_id: PeerId) -> Mask:
+        """Like `_find_known_slots`. A process without work knows none."""
+        return self._find_known_slots(self.numbers.get(peer_id, -1))
 
     def list_announcers(self, number: int) -> list[int]:
         """Return the owners that announce their moves to a server, possibly including itself."""

@@ -7,11 +7,11 @@ import numpy as np
 
 from ltps.config.schema import SyncSection
 from ltps.exchange.homes.messages import MovesAnnounced
-from ltps.exchange.plans.plan import Plan, split_by_label
+from ltps.exchange.plans.plan import Mask, Plan, split_by_label
 from ltps.exchange.topology import Topology
 from ltps.link.interfaces import PeerId
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.keyed_store import LAST_STEPS, KeyedRowStore
+from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import Ids
 
 ANNOUNCEMENT_STEP_COUNT = 3
@@ -21,10 +21,19 @@ _HOMES, _PREVIOUS_HOMES = "homes", "previous_homes"
 
 
 class Directory:
-    """It has an entry for each row that is, or recently was, away from its default home."""
+    """It has an entry for each row that is, or recently was, away from its default home.
+
+    A routing's directory continues the entries of the previous one, whose moves all precede its
+    first step. So owners announce their rows only in the slots that are new to a server.
+    """
 
     def __init__(
-        self, topology: Topology, peer_id: PeerId, first_step: int, sync: SyncSection
+        self,
+        topology: Topology,
+        peer_id: PeerId,
+        first_step: int,
+        sync: SyncSection,
+        previous: "Directory | None" = None,
     ) -> None:
         """The directory of a worker or relay stays empty."""
         self._topology = topology
@@ -47,13 +56,31 @@ class Directory:
         """By segment. An entry's last step is that of its move."""
         self._returns: deque[tuple[int, int, Ids]] = deque()
         """The step, segment and ids of recent moves to default homes."""
+        self.previous_topology = previous._topology if previous else None
+        self._slots = topology.find_known_slots(peer_id)
+        self._filled_slots = self._slots
+        """Those with entries. The ones outside `_slots` are outdated."""
+        self._previous = previous if previous and previous.announcers else None
+        """Until it has applied all its moves."""
+        if self._previous and numbers:
+            self._entries, self._returns = self._previous._entries, self._previous._returns
+            self._filled_slots = self._slots | self._previous._filled_slots
 
     def add_announcement(self, source: PeerId, message: MovesAnnounced) -> None:
         """Apply those of all owners in the order of their steps, since a row may move again."""
-        self._known_steps[source], self.shard_sizes[source] = message.known_step, message.shard_size
-        if message.keys.count:
-            self._queues[source].append(message)
-        self.known_step = min(self._known_steps.values())
+        if message.routing_number >= self._topology.routing.number:
+            self._known_steps[source] = message.known_step
+            self.shard_sizes[source] = message.shard_size
+            if message.keys.count:
+                self._queues[source].append(message)
+        elif self._previous:
+            self._previous.add_announcement(source, message)
+        if self._previous:
+            if self._previous.known_step < self._first_step:
+                return
+            self._remove_slots(self._slots & self._previous._filled_slots & ~self._previous._slots)
+            self._previous = None
+        self.known_step = min(self._known_steps.values(), default=math.inf)
         due = []
         for peer_id, queue in self._queues.items():
             while queue and queue[0].step <= self.known_step:
@@ -61,6 +88,12 @@ class Directory:
         for peer_id, item in sorted(due, key=lambda pair: pair[1].step):
             self._apply_announcement(peer_id, item)
         self._remove_entries()
+
+    def _remove_slots(self, slots: Mask) -> None:
+        for segment, store in self._entries.items() if slots.any() else ():
+            rows = store.list_live_rows()
+            row_slots = self._layout.compute_slots(segment, store.columns[IDS][rows])
+            store.remove_rows(rows[slots.take(row_slots)])
 
     def _apply_announcement(self, source: PeerId, message: MovesAnnounced) -> None:
         layout, step = self._layout, message.step
@@ -100,6 +133,7 @@ class Directory:
             step, segment, ids = self._returns.popleft()
             store = self._entries[segment]
             rows = store.find_rows(ids)
+            rows = rows[rows != ABSENT]
             store.remove_rows(rows[store.columns[LAST_STEPS][rows] == step])
 
     def locate_shards(self, segments: Ids, ids: Ids, step: int) -> Ids:

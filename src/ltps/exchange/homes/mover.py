@@ -109,6 +109,9 @@ class RowMover:
                 departure.is_copied = is_copied
                 self._send_rows(departure, positions[is_copied], None)
 
+    def get_last_move_step(self) -> int:
+        return max((departure.step for departure in self._departures), default=0)
+
     def record_updates(self, updates: list[Update]) -> None:
         """Call this after every update of table rows."""
         for departure in self._departures:

@@ -40,18 +40,38 @@ class MovePlanner:
         self._uses: list[tuple[int, Ids]] = []
         """The homes and positions of the open step's gradients."""
         self._has_memory = True
+        self._counted_shards: set[int] = set()
+        """Those whose `counts` come from the previous routing."""
+        self.is_paused = False
+        """Set once the routing may end, since no move may outlast it."""
+
+    def continue_counts(self, previous: "MovePlanner") -> None:
+        """Keep the counts of this server's previous routing, unless a shard has left."""
+        if previous._states.keys() <= self._states.keys():
+            self.counts, self._counted_shards = previous.counts, set(previous._states)
 
     def announce_homes(self, step: int) -> None:
         """Announce the rows that are away from their default homes at the first `step`."""
-        layout, moves = self._context.layout, []
+        context, layout, moves = self._context, self._context.layout, []
+        listeners = dict(self._listeners)
+        if previous := context.directory.previous_topology:
+            for number, has_slot in self._listeners.items():
+                peer_id = context.topology.servers[number].peer_id
+                listeners[number] = has_slot & ~previous.find_known_slots(peer_id)
+        is_announced = np.any(list(listeners.values()), axis=0)
         for shard, state in self._states.items():
-            home = layout.get_home(shard)
+            home, is_counted = layout.get_home(shard), shard in self._counted_shards
+            if is_counted and not is_announced[layout.get_home_slots(shard)].any():
+                continue
             for segment, counts in self.counts.items():
                 ids = row_moves.list_ids(state, segment)
-                ids = ids[layout.compute_default_homes(segment, ids) != home]
-                counts.add_restored_rows(ids, home, step)
+                slots = layout.compute_slots(segment, ids)
+                is_away = layout.default_homes.take(slots) != home
+                if not is_counted:
+                    counts.add_restored_rows(ids[is_away], home, step)
+                ids = ids[is_away & is_announced.take(slots)]
                 moves.append((np.full_like(ids, segment), ids, np.full_like(ids, home)))
-        self._send_announcements(step, step + self._lead, *_concatenate_moves(moves))
+        self._send_announcements(listeners, step, step + self._lead, *_concatenate_moves(moves))
 
     def record_parts(self, parts: list[Part]) -> None:
         """Call this for the open step's own gradients of table rows."""
@@ -89,7 +109,7 @@ class MovePlanner:
         step = version + self._lead
         is_trained = step < (context.config.job.step_count or math.inf)
         segments, ids, homes = _concatenate_moves(moves if is_trained else [])
-        self._send_announcements(step, step, segments, ids, homes)
+        self._send_announcements(self._listeners, step, step, segments, ids, homes)
         shards, targets = layout.slot_shards[homes, layout.compute_slots(segments, ids)], {}
         for number, part in split_by_label(
             np.arange(len(ids)), topology.get_server_numbers(shards)
@@ -105,7 +125,7 @@ class MovePlanner:
         """Return which shards may get rows: those that have room, and are in their home's site."""
         context, is_open = self._context, np.zeros(self._context.layout.shard_count, np.bool_)
         limit = max(MAX_SIZE_RATIO * self._get_shard_size(), NEGLIGIBLE_SIZE)
-        for peer_id, size in context.directory.shard_sizes.items():
+        for peer_id, size in () if self.is_paused else context.directory.shard_sizes.items():
             server = context.topology.servers[number := context.topology.numbers[peer_id]]
             for shard in context.topology.list_shards(number) if size <= limit else ():
                 is_open[shard] = self._site_homes.get(server.site) == context.layout.get_home(shard)
@@ -114,7 +134,8 @@ class MovePlanner:
     def _list_expired_rows(self, version: int) -> list[tuple[Ids, Ids, Ids]]:
         """Drop their counts, and send them to their default homes, which frees their entries."""
         context, layout, moves = self._context, self._context.layout, []
-        for segment, table in next(iter(self._states.values())).dynamic_tables.items():
+        tables = {} if self.is_paused else next(iter(self._states.values())).dynamic_tables
+        for segment, table in tables.items():
             if (counts := self.counts.get(segment)) and (count := table.options.expiry_step_count):
                 ids = counts.list_expired_ids(version, count)
                 shards = context.directory.locate_shards(np.full_like(ids, segment), ids, version)
@@ -126,11 +147,17 @@ class MovePlanner:
         return moves
 
     def _send_announcements(
-        self, step: int, known_step: int, segments: Ids, ids: Ids, homes: Ids
+        self,
+        listeners: dict[int, Mask],
+        step: int,
+        known_step: int,
+        segments: Ids,
+        ids: Ids,
+        homes: Ids,
     ) -> None:
         context, slots = self._context, self._context.layout.compute_slots(segments, ids)
         size = self._get_shard_size() if self._has_memory else math.inf
-        for number, has_slot in self._listeners.items():
+        for number, has_slot in listeners.items():
             indices = has_slot.take(slots).nonzero()[0]
             # Only the first step's may be split, since they are no arrivals.
             count = len(indices) // _MAX_ANNOUNCED_ROW_COUNT + 1 if known_step > step else 1

@@ -156,12 +156,14 @@ class Owner(Hop):
     def hold_steps(self, lead_s: float) -> int:
         """Return the earliest possible `stop_step`, and keep it possible until `release_steps`."""
         lead_step_count = MIN_LEAD_STEP_COUNT + math.ceil(lead_s / max(self._context.step_s, 1e-3))
-        self._hold_step = hold_step = self.published_version + lead_step_count
+        hold_step = max(self.published_version + lead_step_count, self.mover.get_last_move_step())
+        self._hold_step, self.mover.planner.is_paused = hold_step, True
         return hold_step + 1
 
     def release_steps(self) -> None:
         """Also call this after a change of the context's `stop_step`."""
         self._hold_step = math.inf
+        self.mover.planner.is_paused = self._context.stop_step < math.inf
         if self.is_started and not self.has_ended:
             self._rows.last_step = self._context.stop_step
         self._inbox.mark_all_changed()
