@@ -6,14 +6,14 @@ If the loss persists behind the shortest queue, it is random, and the queue grow
 import math
 
 from ltps.link.compilation import jitable
-from ltps.link.protocol.state import MIN_QUEUE_SCALE, LossCounts, Path, view_noise
+from ltps.link.protocol.state import LossCounts, Path, view_noise
 
 QUEUE_SIZE = 80_000
 """The bytes that all senders of a bottleneck together keep in its queue, at a scale of 1."""
 _MAX_QUEUE_DELAY_S, _MIN_QUEUE_SIZE = 0.04, 10_000
 """Their sum replaces `QUEUE_SIZE` on a very slow link, where heartbeats would wait too long."""
 MIN_RATE = 10_000.0
-_MAX_QUEUE_SCALE = 2.0
+_MIN_QUEUE_SCALE, _MAX_QUEUE_SCALE = 0.2, 2.0
 _SHORT_QUEUE_SCALE = 0.7
 """Below this, the estimate of the random loss may rise gradually."""
 _REDUCTION_FACTOR = 0.6
@@ -64,7 +64,7 @@ def _add_losses(counts: LossCounts, total: int, lost_count: int) -> None:
 @jitable
 def _handle_excess_loss(path: Path, now: float) -> None:
     loss_rate = get_loss_rate(path.suspect_losses)
-    is_queue_shortest = path.queue_scale <= 1.2 * MIN_QUEUE_SCALE and not path.is_queue_long
+    is_queue_shortest = path.queue_scale <= 1.2 * _MIN_QUEUE_SCALE and not path.is_queue_long
     is_new = (
         now > path.overflow_time + _EPISODE_S or loss_rate < _LOSS_FALL * path.episode_loss_rate
     )
@@ -82,10 +82,10 @@ def _handle_excess_loss(path: Path, now: float) -> None:
         path.random_loss_rate, path.scale_step = loss_rate, _MAX_SCALE_STEP
         path.scale_limit, path.overflow_time = 1.0, -math.inf
         return
-    path.queue_scale = max(path.queue_scale * _REDUCTION_FACTOR, MIN_QUEUE_SCALE)
-    if path.is_inter_site:  # Half of a short queue is left to bursts and to TCP.
+    path.queue_scale = max(path.queue_scale * _REDUCTION_FACTOR, _MIN_QUEUE_SCALE)
+    if path.is_inter_site:  # Two thirds of a short queue are left to bursts and to TCP.
         buffer_size = path.loss_delay * path.sender_count * max(path.rate, path.mean_rate)
-        path.scale_limit = max(buffer_size / (2 * QUEUE_SIZE), MIN_QUEUE_SCALE)
+        path.scale_limit = max(buffer_size / (3 * QUEUE_SIZE), _MIN_QUEUE_SCALE)
     min_excess = _MIN_HIDDEN_EXCESS if is_queue_hidden(path) else 0.0
     factor = 1 - min(max(loss_rate - path.random_loss_rate, min_excess), 0.5)
     path.rate = max(path.rate * factor, MIN_RATE)

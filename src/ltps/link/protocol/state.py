@@ -20,7 +20,6 @@ from ltps.tensors.memory import bind_symbol, get_pointer, libc
 HISTORY_WORD_COUNT = 64
 ACK_REDUNDANCY = 4
 """The number of acknowledgments that report each packet."""
-MIN_QUEUE_SCALE = 0.3
 TIMED_PROBE_COUNT = 64
 INITIAL_WINDOW_SIZE = 32768
 BUCKET_COUNT = 256
@@ -133,7 +132,7 @@ class Path(Record):
     interval_size: int
     max_delivery_rate: float
     round_sent_size: int
-    queue_scale: float = MIN_QUEUE_SCALE
+    queue_scale: float = 0.3
     """Up to 1, a factor of the target delay. Above, it admits noise."""
     scale_step: float = 1.0
     scale_limit: float = 1.0
