@@ -13,7 +13,7 @@ from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.faults_file import FaultFile, FaultRule
 from tests.link.support import create_payload
 
-RECEIVE_CAPACITY = 2796
+RECEIVE_CAPACITY = 3640
 LATENCY_S = 50e-6
 
 

@@ -1,4 +1,7 @@
-"""Rate control against finite queues, on a virtual clock."""
+"""Rate control against finite queues, on a virtual clock.
+
+A round ends with its last repair, so its time on the link is divided by `1 - loss`.
+"""
 
 import pytest
 
@@ -150,14 +153,14 @@ def test_correlated_loss_leaves_the_rate_high():
     network = VirtualNetwork(Conditions(burst_probability=0.005, site_mbit=200))
     results = network.start_traffic(Traffic(NARROW_STEP_PROCESSES, 0.1, 100), site_count=2)
     network.run_for(10)
-    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 41.2 / 0.9
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 41.2 / (1 - 0.1) / 0.9
 
 
 def test_many_senders_with_sparse_feedback_fill_a_site_link():
     network = VirtualNetwork(Conditions(0.02, site_mbit=1000, queue_size=2 << 20))
     processes = [ProcessSpec(0, tuple(range(21, 42)), 45)] * 21 + [ProcessSpec(1)] * 21
     results = network.start_traffic(Traffic(processes, 0.4, 6), site_count=2)
-    network.run_for(1.2)  # The initial rates add up to twice the capacity.
+    network.run_for(1.2)
     network.sent_count = network.overflow_count = 0
     network.run_for(1.8)
     assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.75
@@ -169,7 +172,7 @@ def test_many_senders_find_the_rate_of_a_link_with_a_short_queue(loss):
     network = VirtualNetwork(Conditions(loss, site_mbit=1000))
     results = network.start_traffic(Traffic(WIDE_LINK_PROCESSES, 0.4, 4), site_count=2)
     network.run_for(1.6)
-    assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.85
+    assert summarize_rounds(results)["round_p50_ms"] < 240 / (1 - loss) / 0.85
     assert network.get_overflow_fraction() < 0.02
 
 
@@ -179,7 +182,7 @@ def test_many_senders_find_the_rate_of_a_link_with_a_short_queue(loss):
 def test_loss_limits_the_rate_if_the_delay_does_not_reveal_the_queue(options, max_overflow):
     network = VirtualNetwork(Conditions(0.02, site_mbit=1000, **options))
     results = network.start_traffic(Traffic(WIDE_LINK_PROCESSES, 0.4, 8), site_count=2)
-    network.run_for(1.6)  # The initial rates add up to twice the capacity.
+    network.run_for(1.6)
     network.sent_count = network.overflow_count = 0
     network.run_for(1.6)
     assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.7
@@ -195,11 +198,11 @@ def test_a_critical_burst_takes_its_link_time_from_the_first_step(loss, sender_c
         processes[1] = ProcessSpec(0, (2, 3), 1, BULK)
     results = network.start_traffic(Traffic(processes, 0.1, 30), site_count=2)
     network.run_for(3)
-    link_ms = 2.3 * sender_count
+    link_ms = 2.3 * sender_count / (1 - loss)
     # The first gradients also open the connections.
     assert measure_rounds_ms(results, PARAMETERS)[0] < link_ms + 1.5
     assert summarize_rounds(results)["round_p50_ms"] < link_ms + 1.5
-    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 20.6 * sender_count / 0.9
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 20.6 * sender_count / (1 - loss) / 0.9
     assert network.overflow_count == 0
 
 
@@ -207,8 +210,8 @@ def test_critical_bursts_of_many_senders_fill_a_fast_link_with_a_short_queue():
     network = VirtualNetwork(Conditions(0.1, site_mbit=2500, port_mbit=400))
     results = network.start_traffic(Traffic(WIDE_STEP_PROCESSES, 0.2, 7), site_count=2)
     network.run_for(1.4)
-    assert summarize_rounds(results)["round_p50_ms"] < 10.7 / 0.8
-    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 43 / 0.8
+    assert summarize_rounds(results)["round_p50_ms"] < 10.7 / (1 - 0.1) / 0.8
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 43 / (1 - 0.1) / 0.8
     assert network.get_overflow_fraction() < 0.005
 
 
@@ -222,7 +225,7 @@ def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
     assert summarize_rounds(results)["round_p50_ms"] < 100
 
 
-def test_host_delay_does_not_slow_the_grants_of_an_incast():
+def test_host_delay_does_not_slow_an_incast():
     network = VirtualNetwork(
         Conditions(host_delay_s=0.003, port_mbit=1000, queue_size=8 << 20, wake_latency_s=0.0015)
     )
@@ -232,7 +235,7 @@ def test_host_delay_does_not_slow_the_grants_of_an_incast():
     assert summarize_rounds(results)["round_p50_ms"] < 100
 
 
-def test_senders_that_rotate_among_receivers_need_no_grants():
+def test_senders_that_rotate_among_receivers_need_few_round_trips():
     network = VirtualNetwork(Conditions(delay_s=0.01))
     processes = [ProcessSpec(0)] * 43 + [ProcessSpec(0, tuple(range(43)), 2)] * 171
     results = network.start_traffic(Traffic(processes, 0.4, 3), site_count=1)
@@ -310,7 +313,7 @@ def test_bulk_data_leaves_most_of_a_small_receive_buffer_to_other_traffic(priori
 @pytest.mark.parametrize(
     ("processes", "conditions", "period_s", "max_round_ms", "max_overflow"),
     [
-        (create_site_link_processes(), {"site_mbit": 200, "loss": 0.1}, 0.1, 64 / 0.9, 0.005),
+        (create_site_link_processes(), {"site_mbit": 200, "loss": 0.1}, 0.1, 71 / 0.9, 0.005),
         (WIDE_LINK_PROCESSES, {"site_mbit": 1000}, 0.4, 240 / 0.85, 0.02),
         (WIDE_STEP_PROCESSES, {"site_mbit": 2500, "port_mbit": 400}, 0.2, 10.7 / 0.8, 0.005),
         (INCAST_PROCESSES, {"port_mbit": 1000}, 0.4, 211 / 0.85, 0.01),

@@ -7,12 +7,14 @@ import numpy as np
 from ltps.config.schema import JobConfig
 from ltps.link.endpoint import Endpoint
 from ltps.link.interfaces import Address, PeerId
-from ltps.link.protocol import kernels, wire
+from ltps.link.protocol import kernels
 from ltps.link.remote import Remote
 from ltps.logs.base import EventSink
 
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
+_CHARGED_SIZE = 2304
+"""Of such a datagram. A real endpoint offers its senders half of its buffer."""
 
 
 class SimulatedEndpoint(Endpoint):
@@ -27,7 +29,7 @@ class SimulatedEndpoint(Endpoint):
         get_overflow_count: Callable[[], int] = lambda: 0,
     ) -> None:
         """`receive_capacity` is a number of datagrams."""
-        capacity = receive_capacity * wire.BASE_MTU
+        capacity = receive_capacity * _CHARGED_SIZE // 2
         super().__init__(config, b"secret", peer_id, events, capacity, config.transport.mtu)
         self._get_overflow_count = get_overflow_count
         self._addresses: list[Address] = []

@@ -26,8 +26,10 @@ _COMPETING_SHARE = 0.45
 """Of a link, what all senders together keep behind a queue that TCP fills."""
 _BULK_SHARE, _BULK_SENDER_COUNT = 0.1, 20
 """Bulk data yields through a lower target, which is at least that of one of so many senders."""
+_BULK_YIELD_FACTOR = 2.2
 _MIN_NOISE_S, _MAX_NOISE_S = 0.0002, 0.004
-_MAX_NOISE_PEAK_S = 0.015
+_MIN_NOISE_PEAK_S, _MAX_NOISE_PEAK_S = 0.001, 0.015
+"""Coinciding packets of other senders explain a smaller change."""
 _NOISE_GAIN, _NOISE_DECAY = 0.25, 0.997
 """Per sample."""
 _PLATEAU_S, _MIN_PLATEAU_COUNT = 1.0, 20
@@ -69,7 +71,7 @@ def _record_noise(path: Path, queue_delay: float, send_time: float) -> None:
     path.last_delay, path.last_send_time = queue_delay, send_time
     noise.mean_s += (abs(change) - noise.mean_s) / 32
     peak_s = max(change - elapsed_s / 2, -change - elapsed_s)
-    peak_s -= get_own_delay(path) * min(path.queue_scale, 1.0)
+    peak_s -= max(get_own_delay(path) * min(path.queue_scale, 1.0), _MIN_NOISE_PEAK_S)
     peak_s = min(peak_s, _MAX_NOISE_PEAK_S)
     noise.peak_s = noise.peak_s * _NOISE_DECAY + max(peak_s - noise.peak_s, 0.0) * _NOISE_GAIN
 
@@ -176,6 +178,9 @@ def _finish_round(path: Path, now: float) -> None:
     factor = take_rate_factor(path)
     if delay > target or is_rate_used:
         growth = _RATE_GAIN * (target - delay) / max(path.network_rtt, delay, target)
+        growth *= (
+            _BULK_YIELD_FACTOR if path.is_bulk and growth < 0 and not is_queue_hidden(path) else 1.0
+        )
         path.is_starting &= delay < 2 * target
         path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
         is_cautious = now < path.overflow_time + _OVERFLOW_MEMORY_S
@@ -187,7 +192,7 @@ def _finish_round(path: Path, now: float) -> None:
             growth = max(growth, min(progress**2, 1.0))
         path.rate = min(max(path.rate * factor * (1 + growth), _get_min_rate(path)), path.max_rate)
         path.mean_rate += (path.rate - path.mean_rate) * (1.0 if path.is_starting else 0.1)
-    grow_queue_scale(path)
+    grow_queue_scale(path, factor, now)
     path.round_start_time, path.round_sample_count, path.round_delay_sum = now, 0, 0.0
     path.is_limited, path.round_sent_size, path.round_min_delay = False, 0, math.inf
 

@@ -18,6 +18,7 @@ _SHORT_QUEUE_SCALE = 0.7
 """Below this, the estimate of the random loss may rise gradually."""
 _REDUCTION_FACTOR = 0.6
 _SCALE_ACCELERATION, _MAX_SCALE_STEP = 0.001, 0.03
+_STARVED_FACTOR, _STARVATION_GAIN, _MIN_LIMIT_S = 1.03, 4.0, 1.0
 _LIMIT_STEP = 0.0003
 """Per round."""
 _EPISODE_S, _LOSS_FALL, _RATE_FALL = 2.0, 0.75, 0.6
@@ -47,10 +48,13 @@ def is_queue_hidden(path: Path) -> bool:
 
 
 @jitable
-def grow_queue_scale(path: Path) -> None:
+def grow_queue_scale(path: Path, rate_factor: float, now: float) -> None:
     """Called once per round. The step grows, so that no sender stays behind the others for long."""
     path.scale_step = min(path.scale_step + _SCALE_ACCELERATION, _MAX_SCALE_STEP)
-    path.scale_limit += _LIMIT_STEP
+    # Senders without a limit starve one that has it, whose rate `rate_factor` then keeps raising.
+    is_old = now > path.overflow_time + _MIN_LIMIT_S
+    starvation = max(rate_factor - _STARVED_FACTOR, 0.0) * is_old
+    path.scale_limit += _LIMIT_STEP + _STARVATION_GAIN * starvation
     limit = path.scale_limit if path.scale_limit < 1 else _MAX_QUEUE_SCALE
     path.queue_scale = min(path.queue_scale + path.scale_step, limit)
 
