@@ -19,7 +19,7 @@ from ltps.exchange.wire.payloads import (
     Provenance,
     encode_workers,
 )
-from ltps.flow.interfaces import ChunkCounts, PartialPayload
+from ltps.link.flows import ChunkCounts, PartialPayload
 from ltps.tensors.layout import DENSE_SEGMENT
 from ltps.tensors.model import GroupSpec
 from ltps.tensors.shard_state import ShardState

@@ -11,7 +11,7 @@ from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import Plan, Rows
 from ltps.exchange.routing import Routing
 from ltps.exchange.wire import payloads
-from ltps.flow.interfaces import ChunkCounts
+from ltps.link.flows import ChunkCounts
 from ltps.link.interfaces import NodeContext, Peer
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec, ParameterSpec

@@ -7,7 +7,7 @@ import pytest
 from ltps.exchange.owner import clipping
 from ltps.exchange.plans.plan import Plan, Rows
 from ltps.exchange.wire import payloads
-from ltps.flow.interfaces import PartialPayload
+from ltps.link.flows import PartialPayload
 from ltps.tensors.layout import ANY_ID
 
 WIDTHS = np.array([64, 3, 70])

@@ -16,7 +16,7 @@ from ltps.exchange.routing import Routing
 from ltps.exchange.topology import Topology
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHeader, Header, Level
-from ltps.flow.interfaces import PRIORITY_COUNT, Payload
+from ltps.link.flows import PRIORITY_COUNT, Payload
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.tensors.layout import Ids, Layout

@@ -12,7 +12,7 @@ from ltps.exchange.hop.forwarder import Forwarder
 from ltps.exchange.hop.inbox import HyperparameterMismatchError
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.messages import AssignmentRelayed, ClientState, HopState
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Address, Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Layout

@@ -17,7 +17,7 @@ from ltps.exchange.routing import Routing, select_routing
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.messages import ClientState, HopState, RoutingMessage
 from ltps.exchange.wire.payloads import Level, Reply, TileValues
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason
 from ltps.tensors.layout import Ids, Layout

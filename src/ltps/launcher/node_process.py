@@ -10,12 +10,6 @@ from pathlib import Path
 from typing import cast
 
 from ltps.exchange.assignment import Outcome
-from ltps.flow.interfaces import (
-    ChunkCounts,
-    Flows,
-    Payload,
-    PayloadHandler,
-)
 from ltps.launcher.launch import Launch
 from ltps.launcher.process_messages import (
     FirstStepReached,
@@ -24,6 +18,12 @@ from ltps.launcher.process_messages import (
     LoopPolled,
     LoopStarted,
     ProcessSpec,
+)
+from ltps.link.flows import (
+    ChunkCounts,
+    Flows,
+    Payload,
+    PayloadHandler,
 )
 from ltps.link.interfaces import Message, Network, Node, Peer, PeerId
 from ltps.link.transport.host_network import HostNetwork

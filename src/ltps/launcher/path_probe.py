@@ -7,8 +7,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ltps.flow.interfaces import ChunkCounts, Payload
 from ltps.link.endpoint import Endpoint
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Address, Message, Peer, PeerId
 from ltps.link.protocol.wire import PACKET_OVERHEAD, get_body_size
 

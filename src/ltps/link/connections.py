@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import PartialPayload, Payload
+from ltps.link.flows import PartialPayload, Payload
 from ltps.link.interfaces import PeerId
 from ltps.link.protocol import congestion, kernels, state, wire
 from ltps.link.protocol.parity import SYMBOL_TABLE_SIZE

@@ -12,14 +12,14 @@ from nacl.bindings import crypto_aead_aegis128l_decrypt
 from nacl.exceptions import CryptoError
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import (
+from ltps.link.connections import ConnectionTable, adopt_buffer, copy_partial_payload
+from ltps.link.flows import (
     PRIORITY_COUNT,
     ChunkCounts,
     PartialPayload,
     Payload,
     PayloadHandler,
 )
-from ltps.link.connections import ConnectionTable, adopt_buffer, copy_partial_payload
 from ltps.link.interfaces import Address, Message, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import ProtocolError, decode_message, encode_message
 from ltps.link.protocol import kernels, state, wire

@@ -12,7 +12,7 @@ from typing import Literal, Protocol, TypeVar
 import msgspec
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import Flows
+from ltps.link.flows import Flows
 from ltps.logs.base import EventSink
 
 T = TypeVar("T")

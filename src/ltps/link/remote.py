@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Address, Peer, PeerId, Priority
 
 _FIRST_MESSAGE_TAGS = tuple(-(2**63) + (priority << 62) for priority in Priority)

@@ -20,7 +20,7 @@ from ltps.control.session import SessionNode
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
 from ltps.exchange.assignment import Assignment, Delivery, ExitCode, Outcome
 from ltps.exchange.server import ServerExchange
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import (
     DataPlaneMessage,
     Message,

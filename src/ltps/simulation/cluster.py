@@ -11,9 +11,9 @@ from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import ExitCode, Outcome
-from ltps.flow.interfaces import Flows
 from ltps.launcher.host import OUTCOME_TIMEOUT_S
 from ltps.launcher.supervisor import END_TIMEOUT_COUNT
+from ltps.link.flows import Flows
 from ltps.link.interfaces import Address, Network, NodeContext, Peer, PeerId, Role
 from ltps.link.transport.faults import matches_selector
 from ltps.server.node import ServerNode

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ltps.flow.interfaces import Payload
+from ltps.link.flows import Payload
 
 if TYPE_CHECKING:
     from ltps.simulation.process import SimulatedProcess

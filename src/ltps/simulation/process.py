@@ -18,7 +18,7 @@ from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
 from ltps.exchange.assignment import Outcome
-from ltps.flow.interfaces import ChunkCounts, Payload, PayloadHandler
+from ltps.link.flows import ChunkCounts, Payload, PayloadHandler
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.link.simulated import SimulatedEndpoint
 from ltps.link.transport.host_network import Channel, HostNetwork

@@ -19,7 +19,7 @@ from ltps.exchange.context import Context
 from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, TableGradients
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import (
     DataPlaneMessage,
     Message,

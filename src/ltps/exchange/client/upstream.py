@@ -33,7 +33,7 @@ from ltps.exchange.wire.payloads import (
     Stage,
     TileValues,
 )
-from ltps.flow.interfaces import Payload
+from ltps.link.flows import Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 

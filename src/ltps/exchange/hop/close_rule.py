@@ -11,7 +11,7 @@ from ltps.exchange.hop.roster import Client, Roster, list_worker_indices, list_w
 from ltps.exchange.hop.step_log import StepLog
 from ltps.exchange.hop.step_timer import StepTimer
 from ltps.exchange.wire.payloads import PRIVATE, Level
-from ltps.flow.interfaces import PartialPayload
+from ltps.link.flows import PartialPayload
 from ltps.logs.exchange_events import DelayCause, Hop
 
 GRACE_FRACTION = 0.05

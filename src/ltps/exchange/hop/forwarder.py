@@ -27,7 +27,7 @@ from ltps.exchange.wire.payloads import (
     TileValues,
     encode_workers,
 )
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason, WorkerDropped
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values

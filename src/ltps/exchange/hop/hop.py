@@ -28,7 +28,7 @@ from ltps.exchange.wire.payloads import (
     TileValues,
     encode_mask,
 )
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs import exchange_events
 from ltps.tensors.layout import Ids, Values

@@ -17,7 +17,7 @@ from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlans
 from ltps.exchange.wire import payloads
 from ltps.exchange.wire.payloads import PRIVATE, SHARED, Description, GradientHeader
-from ltps.flow.interfaces import PartialPayload
+from ltps.link.flows import PartialPayload
 from ltps.tensors.layout import Ids, Values
 
 _get_order = operator.attrgetter("client.order")

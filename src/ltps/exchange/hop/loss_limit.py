@@ -12,7 +12,7 @@ from ltps.exchange.hop.roster import (
     create_site_masks,
     list_worker_names,
 )
-from ltps.flow.interfaces import PartialPayload
+from ltps.link.flows import PartialPayload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import Hop
 

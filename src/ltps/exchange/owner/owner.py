@@ -41,7 +41,7 @@ from ltps.exchange.wire.payloads import (
     RowsSent,
     TileValues,
 )
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.exchange_events import DiscardReason, ShardCaptured
 from ltps.logs.training_events import MetricsLogged

@@ -12,7 +12,7 @@ import numpy as np
 from numba import njit
 
 from ltps.exchange.plans.plan import Mask
-from ltps.flow.interfaces import PartialPayload, Payload
+from ltps.link.flows import PartialPayload, Payload
 from ltps.tensors.layout import ANY_ID, DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.row_moves import TableRows
 

@@ -32,7 +32,7 @@ from ltps.exchange.worker.gradient import Gradient, TableGradients
 from ltps.exchange.worker.gradient_buckets import DenseTiles, split_table_rows
 from ltps.exchange.worker.phase_log import PhaseLog
 from ltps.exchange.worker.reads import DenseReads, RowLookup, TableReads
-from ltps.flow.interfaces import Payload
+from ltps.link.flows import Payload
 from ltps.link.interfaces import Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, WorkerConnected, WorkerStep
 from ltps.logs.training_events import DataEnded

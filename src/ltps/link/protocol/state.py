@@ -11,8 +11,8 @@ import numpy as np
 from numba import carray, njit, types
 from numba.extending import register_jitable
 
-from ltps.flow.interfaces import PRIORITY_COUNT
 from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Floats, Record, Words, jitable
+from ltps.link.flows import PRIORITY_COUNT
 from ltps.link.protocol.erasure_code import Interpolator, SymbolSet
 from ltps.link.protocol.wire import BASE_MTU, MAX_CHUNK_SIZE, SLOT_COUNT
 from ltps.tensors.memory import bind_symbol, get_pointer, libc

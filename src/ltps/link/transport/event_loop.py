@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from ltps.config.schema import JobConfig
-from ltps.flow.interfaces import ChunkCounts, Payload
+from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import Address, Message, Node, Peer, PeerId
 from ltps.link.transport.faults import FaultInjector
 from ltps.link.transport.stalls import StallDetector

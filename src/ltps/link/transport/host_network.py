@@ -12,7 +12,7 @@ from typing import Any, Protocol, cast
 
 import numpy as np
 
-from ltps.flow.interfaces import ChunkCounts, PartialPayload, Payload, PayloadHandler
+from ltps.link.flows import ChunkCounts, PartialPayload, Payload, PayloadHandler
 from ltps.link.interfaces import Message, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import decode_message, encode_message
 from ltps.link.transport.payload_arena import PayloadArena

@@ -14,7 +14,7 @@ from collections import defaultdict, deque
 
 import numpy as np
 
-from ltps.flow.interfaces import Payload
+from ltps.link.flows import Payload
 
 IDLE_TIMEOUT_S = 10.0
 """The pages of a block that is unused for one to two times this long return to the kernel."""

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from ltps.flow.interfaces import Payload
+from ltps.link.flows import Payload
 from ltps.link.interfaces import PeerId
 from ltps.link.transport.event_counter import add_count
 from ltps.link.transport.payload_arena import ArenaMapping, PayloadArena

@@ -1,1 +1,0 @@
-"""Large messages over lossy datagrams: the transport of the bucket exchange."""
