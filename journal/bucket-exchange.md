@@ -89,7 +89,6 @@ So the tiles bound the step, not the rows. Untried: smaller tiles, sending early
 With the variable set, 176 of the first 2,938 tests of a partial run failed. It omitted those named after handovers and drains. Most plant a bug in the old code, move a shard, or expect an event at the `shard` hop
 that an aggregator now logs. Not all were diagnosed.
 
-- Shards do not move, so `ltps drain`, slow servers and hung disks have no remedy, and a server without a shard has no work. Moving slots will replace that.
 - Server i must be in site `i % home_count` for a home to be a site. `Topology` routes any placement correctly, but `connections` and `locate_owners` know only default homes.
 - The limit on discards is gone, since nothing is discarded.
 - A message lists its contributors, but nothing checks them for overlap, and senders keep nothing for a resend.

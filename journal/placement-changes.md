@@ -1,7 +1,68 @@
 # Placement changes without a rollback
 
 One throttled server of six slowed a job threefold for as long as it stayed slow, and every added
-server or lost aggregator rolled all shards back.
+server or lost aggregator rolled all shards back. The first part describes routings, on the [bucket exchange](bucket-exchange.md).
+[The earlier handover](#the-earlier-handover) follows; its leader rule and its detector remain.
+
+## Routings
+
+A routing owns a range of steps, and a server runs one owner and aggregator per routing on shared shard states. The bucket
+exchange keeps nothing for a resend, so the question was how to keep a client from pushing step N to the old servers.
+
+| Option | Outcome |
+|---|---|
+| Every worker and relay agrees on N, with holds | On paper: 640 voters at full size, and a paused worker blocks a drain |
+| Clients keep their gradients, and repeat them | On paper, the only option that moves a shard while no step runs. But an evicted worker cannot repeat, and hops would log a step twice |
+| Only owners agree, and the old ones never publish version N | Built first. All of step N's reads then follow the last patch and the directory of homes: 1.12 and 1.23 times the median in the simulator at 20 Mbit/s, and 1,311 and 1,747 ms against 485 on 18 hosts |
+| The old routing serves version N, but only to clients that know the next one (chosen) | At most 1.10 in the same simulations, which undisturbed steps also reach |
+
+The price: a drain waits while the job takes no steps. The replay of gradient chunks and the pause of a slow owner are gone.
+
+The first version rebuilt every directory of homes at N, and voided the announced moves and the use counts. At full size, seven changes in
+100 s gave steps of 1.5-1.9 s, and kept 28-30% of the rows remote. N now follows the last announced move, directories and counts
+continue, and owners announce only the slots that are new to a server. That has not run at full size.
+
+Seeds whose coordinator changes the slots without a break, during restarts of workers, found two stalls that 700 ordinary handover seeds had not:
+
+- A joining worker's merged offer was N, while one old owner held step N - 1 for it. It waited for the new routing's start.
+- A job ended before the workers learned that the old routing was dropped, and their final reads went there. Aggregators now say so themselves.
+
+### Real steps
+
+`reference` with 3 workers and 3 shards in one site, at 2% loss, on 6 cores of a loaded machine. One server of three is drained.
+The workers' mean step, in ms; undisturbed steps reach 77-86.
+
+| Variant | Median | Longest during the copy | Step N |
+|---|---|---|---|
+| The target creates its state on the event loop | 67 | 288 | 110 |
+| On the executor | 80 | 100 | 109 |
+| The snapshot is paced at 32 MiB/s (chosen) | 64, 67, 68 | 77, under 81, 83 | 102, 96, 103 |
+| The same with 2 workers and 4 shards in two sites | 64 | 83 | 129 |
+
+**Step N misses the target of 1.25 times the median.** The last patch took 15 ms in one site and 40 in two. Probably more is due to the step
+itself, which has no private bucket: the old owners lack the requests of step N + 1, and the new ones the marks. That was not measured alone.
+
+## Slots by speed
+
+The guess was that aggregation is most of a server's work, so that proportional shares would restore the step. In the jobs that fit on six cores it was wrong.
+One server ran for 2 of every 4 ms; median steps in ms, one run each, all in one site:
+
+| Job | Before | Even shares | Proportional share | No slots |
+|---|---|---|---|---|
+| `reference`, 3 workers behind a relay, 3 servers | 68 | 78 | 84-86 | 78, with few |
+| `demo`, 16 direct workers, 3 servers | 112 | 128 | 132-134 | 135 |
+| `reference`, 4 direct workers, 2 servers | 79 | 114 | 108-115 | 113-123 |
+
+**None returned to within 10%.** A smaller share saves bytes but no messages, the slow server's own rows gain a hop, and the other servers had no idle core.
+So a share is a trial, which stays only if it shortens the steps by 3%. Large sites should gain more, since their slow servers add about 150 ms per step; that is not measured.
+
+| Wrong at 64 servers | Now |
+|---|---|
+| Each estimate changed the slots at once, seven times in 100 s | All slow servers share a trial, at most every 30 windows |
+| A range could be 1/32 of a share, so a slow owner could get 20 more senders | A fifth |
+| Servers that were 70% and 83% busy, against 31%, lost their shards to servers that had one. One of those was then last in 20 steps | Without a spare, that needs 85%, or four times the others |
+
+# The earlier handover
 
 ## Who decides a handover
 

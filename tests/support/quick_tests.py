@@ -10,7 +10,7 @@ WHOLE_FILES = {
     "analysis": "absent_server_logs bias commands ended_partitions false_warnings final_absence "
     "late_logs missing_logs pauses placement_changes same_data verification",
     "exchange": "plan_rows absent_relay chunks clipping encoding error_feedback "
-    "first_step later_stages loss_limit outbox rerouting step_description",
+    "first_step later_stages loss_limit outbox step_description",
     "faults": "fault_injector",
     "launcher": "config event_log imports log_sync releases supervisor",
     "link": "endpoint host_network parsers",
