@@ -3,10 +3,10 @@
 ## Problem
 
 The link returns to Python per transfer and burst of chunks, sizes its credit by a socket buffer, and has six rate controllers.
-The bucket exchange sends about 500 payloads per step and process, and a step ends with the last of them. `ltps.flow` carries whole payloads instead.
-`src/ltps/flow/wire.py` has the format, and `docs/transport-benchmarks.md` the current figures and the scenarios.
+The bucket exchange sends about 500 payloads per step and process, and a step ends with the last of them. The flows carry whole payloads instead.
+They have since [replaced the link](one-transport.md), which also changed their rate control. `docs/wire-protocol.md` has the format, and `docs/transport-benchmarks.md` the current figures and the scenarios.
 
-Figures marked *virtual* come from `tests/flow/virtual_network.py`, one seed each. The others come from `benchmarks.transport.flows` on 4 cores of a
+Figures marked *virtual* come from `tests/link/rule_network.py`, one seed each. The others come from `benchmarks.transport` on 4 cores of a
 shared machine with a load average of 25-60, so only large differences count. "1.04 / 2%" is a step's time as a multiple of the link's limit, and the share of
 datagrams that a full queue dropped. "21 x 21" is 50 KB per pair over 2.5 Gbit/s, and "noise" is a random host delay with a mean of 1 ms.
 

@@ -1,0 +1,66 @@
+# One transport, and its rate control under noise
+
+## Problem
+
+Messages and checkpoints ran on the old link (8,000 lines), and payloads on [the flows](flow-transport.md) (3,000). Two controllers shared each bottleneck, an outage was logged twice,
+and a proxy saw only one of the two sockets. Deleting only the link's unused chunks would have kept all three problems. Everything now runs on the flows, in 5,600 lines.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| A message is a payload with a negative tag, and Python orders it | Byte streams | No second mechanism for repairs. Small messages no longer share a datagram |
+| Control datagrams hold the whole incarnation in header fields that they do not need | A longer header | The largest heartbeat still fits MTU 576 |
+| Python authenticates the first datagram of an unknown peer | Keys derived in the kernel | It happens once per peer. First data waits one round trip |
+| Payloads of a peer that the exchange does not know yet are acknowledged and held | Not acknowledged | Its probes are answered now, so they would count as loss |
+| Messages pass through the arena of payloads | 16 MiB of slots per channel | One channel class |
+
+## The pacer collapsed under noise
+
+The old link's congestion tests, ported to payloads, failed in 22 cases. Virtual, one seed: 21 x 21 over 2.5 Gbit/s at MTU 9000, whose target of 80 KB is 0.26 ms.
+Cells are the median transfer as a multiple of the limit, and the share that overflowed. Each row adds to the one above. The first has 12 steps and the others 9.
+
+| Mean host delay, and queue | None | 1 ms, 256 KiB | 1 ms, 4 MiB | 4 ms, 256 KiB | 4 ms, 4 MiB |
+|---|---|---|---|---|---|
+| The flows as they were | 1.04 | 1.67 / 3% | 1.30 | **17.0** | **12.8** |
+| Scale the delay by its recent jumps | 1.09 | 1.25 / 35% | 1.34 | 2.07 / 27% | 1.74 |
+| Subtract them instead; a rate grows only while a third of it is used | 1.05 | 2.02 / 19% | 1.14 | 5.16 / 26% | 1.56 |
+| Move toward the senders' mean rate | 1.04 | 1.20 / 25% | 1.12 | 1.51 / 23% | 1.63 |
+| Count only jumps that no queue explains; start by the minimum delay | 1.05 | 1.39 / 59% | 1.13 | 1.68 / 32% | 1.56 |
+| After an overflow that noise hides, cut by 15% and grow by 0.2% per round | 1.05 | 1.16 / 7% | 1.14 | 1.52 / 18% | 1.51 |
+| Ignore jumps below 1 ms, and a smaller minimum target (final) | 1.04 | 1.19 / 7% | 1.19 | 1.51 / 14% | 1.47 |
+
+Without a delay signal, rates ranged from 8 to 190 MB/s, and the slowest ended the step. A sender has only 170 packets per step, so loss equalizes them too slowly.
+One header byte for the rate, and its mean in acknowledgments, fixed that. A noise allowance weighted by the inverse square root of the rate became unnecessary.
+
+The last row has a cost: a lone sender with 1 ms of noise went from 1.28 to 1.88, against 1.61 at first. A threshold that grows with the number of senders is untried.
+Real processes in `reference` take 106-108 ms instead of 100-105, in runs that did not alternate.
+
+Wrong guesses:
+
+- Every difference between consecutive delays was taken for noise. A real queue that a start-up had built then hid itself, and 10% overflowed at 200 Mbit/s.
+- The overflow of 59% was expected to come from the start. It lasted because it was learned as random loss, and because one sender that did so raised the mean of all.
+- A collapse of MTU probes at 4 Mbit/s looked like too many fillers. Only the newest probe was timed, so the round trip stayed at 1 ms behind a queue of 65 ms. Timing one probe at a time changed nothing either.
+
+## Slow links
+
+At 0.2 Mbit/s a sender kept 5 MB in flight, since its window followed its rate and the inflated round trip. Now a window starts at 32 KB and triples per round trip,
+a delay above 30 ms limits the rate to twice the highest delivered one, and the target is at most 40 ms plus 10 KB.
+
+## Bulk data
+
+With the lowest priority alone, 11 replicas slowed a transfer from 1.04 to 1.32: a sender that has finished its step competes with the others, and its rate grows while they are idle.
+A target low enough to yield at 2.5 Gbit/s is below the noise. So bulk data has its own queue and rate, and pauses while its own process sends payloads: 1.07, at 15 MB/s per replica.
+
+## A short queue: overflow or starvation
+
+After an overflow, a sender keeps a low target. A third of the queue instead of half, with a minimum of 16 KB instead of 24, raised TCP's share from 32% to 39%.
+But among 21 senders, those that saw no overflow starve one that did, for up to 100 steps.
+
+| Virtual | Bursts of 12 ms at 10% loss | Overflow of a 64 KiB queue | Of jumbo frames at 1 Gbit/s |
+|---|---|---|---|
+| The limit lasts | 19 ms | Below 3% | 3% |
+| It is at least 4 KB per sender | Below 15 ms | 12% | 13% |
+| 2 KB | 18 ms | 4% | 3% |
+| A sender below the mean rate lifts it | 15 ms | 9% | 12% |
+| The same after 1 s (chosen) | 18 ms | Below 3% | 5% |
+
+None meets the old link's figures for both, which is a known issue. The old link pooled losses over a site's senders; a flag beside the rate code could do that, and is untried.
