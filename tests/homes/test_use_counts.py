@@ -11,7 +11,10 @@ ROW_COUNT, SITE_COUNT = 60_000, 3
 class Table:
     def __init__(self, id_counts=(5000,) * SITE_COUNT):
         self.generator, self.id_counts = np.random.default_rng(0), id_counts
-        self.homes, self.counts = np.arange(ROW_COUNT) % SITE_COUNT, UseCounts(SITE_COUNT)
+        self.homes = np.arange(ROW_COUNT) % SITE_COUNT
+        self.owners = [UseCounts(SITE_COUNT) for _ in range(SITE_COUNT)]
+        for owner in self.owners:  # Counts move with their rows.
+            owner.store = self.owners[0].store
         self.step = self.move_count = 0
 
     def train_steps(self, step_count, regions):
@@ -24,7 +27,12 @@ class Table:
                 is_used[(ranks.astype(int) + region * ROW_COUNT // 3) % ROW_COUNT, site] = True
             ids = np.flatnonzero(is_used.any(axis=1))
             remote_share = 1 - is_used[ids, self.homes[ids]].sum() / is_used.sum()
-            homes = self.counts.record_uses(ids, is_used[ids], self.homes[ids], self.step)
+            homes, shares = self.homes[ids], np.array(self.id_counts) / sum(self.id_counts)
+            for home, owner in enumerate(self.owners):
+                own_ids = ids[is_own := self.homes[ids] == home]
+                homes[is_own] = owner.record_uses(
+                    own_ids, is_used[own_ids], homes[is_own], self.step, shares
+                )
             self.move_count += np.count_nonzero(homes != self.homes[ids])
             self.homes[ids] = homes
         return remote_share
@@ -48,7 +56,9 @@ def test_shuffled_data_moves_no_row(id_counts):
 def test_scan_finds_exactly_the_expired_rows_that_stay():
     counts, ids = UseCounts(2), np.arange(100)
     for step, part in (0, ids), (30, ids[:40]):
-        counts.record_uses(part, np.ones((len(part), 2), np.bool_), np.zeros_like(part), step)
+        counts.record_uses(
+            part, np.ones((len(part), 2), np.bool_), np.zeros_like(part), step, np.full(2, 0.5)
+        )
     counts.mark_leaving_rows(ids[90:])
     counts.store.remove_ids(ids[80:90])
     expired = np.concatenate([counts.list_expired_ids(35, 20) for _ in range(10)])

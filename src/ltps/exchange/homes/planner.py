@@ -39,6 +39,8 @@ class MovePlanner:
         self._lead = context.directory.lead
         self._uses: list[tuple[int, Ids]] = []
         """The homes and positions of the open step's gradients."""
+        self._workers = [0] * layout.home_count
+        """By home: a bitmap of those gradients' workers."""
         self._has_memory = True
         self._counted_shards: set[int] = set()
         """Those whose `counts` come from the previous routing."""
@@ -78,6 +80,7 @@ class MovePlanner:
         for part in parts:
             if (home := self._site_homes.get(part.client.peer.site)) is not None:
                 self._uses.append((home, part.positions))
+                self._workers[home] |= int.from_bytes(part.header.provenance.contributors, "little")
 
     def plan_moves(self, plan: Plan, version: int) -> tuple[int, dict[PeerId, Plan]]:
         """Follow the step of `plan`, which has led to `version`.
@@ -89,6 +92,8 @@ class MovePlanner:
         is_counted, uses, self._uses = np.zeros(plan.count, np.bool_), self._uses, []
         for home, positions in uses:
             is_used[positions, home] = is_counted[positions] = True
+        worker_counts = np.array([mask.bit_count() for mask in self._workers])
+        shares, self._workers = worker_counts / max(worker_counts.sum(), 1), [0] * layout.home_count
         is_open, moves = self._find_open_shards(), self._list_expired_rows(version)
         for segment, part in plan.split_segments(is_counted.nonzero()[0]):
             if counts := self.counts.get(segment):
@@ -96,7 +101,7 @@ class MovePlanner:
                 is_own = topology.get_server_numbers(shards) == self._number
                 part, homes = part[is_own], layout.shard_homes.take(shards[is_own])
                 ids = plan.ids[part]
-                best_homes = counts.record_uses(ids, is_used[part], homes, version - 1)
+                best_homes = counts.record_uses(ids, is_used[part], homes, version - 1, shares)
                 ids, best_homes = ids[best_homes != homes], best_homes[best_homes != homes]
                 is_accepted = is_open[
                     layout.slot_shards[best_homes, layout.compute_slots(segment, ids)]

@@ -75,22 +75,28 @@ class UseCounts:
         rows = self._find_entries(ids, step)
         self.store.columns[COUNTS][rows, home] = _RESTORED_COUNT
 
-    def record_uses(self, ids: Ids, is_used: Mask, homes: Ids, step: int) -> Ids:
-        """Return the home that each row should have. `is_used` has a column for each home."""
+    def record_uses(
+        self, ids: Ids, is_used: Mask, homes: Ids, step: int, shares: NDArray[np.float64]
+    ) -> Ids:
+        """Return the home that each row should have.
+
+        `is_used` has a column for each home, and `shares` its fraction of the workers.
+        """
         rows, best_homes = self._find_entries(ids, step), np.empty_like(homes)
         columns = self.store.columns
         columns[LAST_STEPS][rows] = step
         self._outcomes *= OUTCOME_DECAY
         _count_uses(columns[COUNTS], rows, is_used, homes, self._outcomes, best_homes)
-        if not self._is_predictive():
+        if not self._is_predictive(shares):
             return homes
         return np.where(columns[IS_LEAVING][rows], homes, best_homes)
 
-    def _is_predictive(self) -> bool:
+    def _is_predictive(self, shares: NDArray[np.float64]) -> bool:
+        """An owner cannot count the shares itself: once rows have moved, its site has most uses."""
         outcomes = self._outcomes
         if not (total := outcomes.sum()):
             return False
-        expected = outcomes.sum(axis=0) @ outcomes.sum(axis=1) / total
+        expected = outcomes.sum(axis=1) @ shares
         excess = outcomes.trace() - expected
         deviation = math.sqrt(max(expected * (1 - expected / total), 1))
         return excess > max(

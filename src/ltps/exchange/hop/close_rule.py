@@ -84,6 +84,13 @@ class CloseRule:
             statuses = self.limit.measure_sites(gathering, partials)
             close_time = max(self._evaluate_site(gathering, item, now) for item in statuses)
             if close_time > now:
+                is_awaited = gathering.outstanding and self._inbox.needs_complete_steps
+                if is_awaited and now >= expiry_time and close_time < math.inf:
+                    # Measuring again at every message would take a fifth of an aggregator's time.
+                    self._progress[gathering] = (
+                        self._progress.get(gathering, (-1, 0))[0],
+                        close_time,
+                    )
                 return min(close_time, expiry_time) if now < expiry_time else close_time
         self._inbox.close_gathering(gathering)
         self._progress.pop(gathering, None)
