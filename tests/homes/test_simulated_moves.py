@@ -99,8 +99,8 @@ def test_rows_move_between_any_shards(shard_count, server_count):
 def test_read_of_a_move_that_never_happens_is_redirected(monkeypatch):
     """After a "compact" job, scripts read the version after the last one."""
     redirects = record_results(monkeypatch, Hop, "_send_redirect")
-    settings = {"transport.encoding": "compact", "job.step_count": 22}
-    result = Simulation(create_scenario(settings)).run()
+    settings = {"transport.encoding": "compact", "job.step_count": None}
+    result = Simulation(create_scenario(settings, stop_steps=(22, 22, 22))).run()
 
     assert not result.violations
     assert redirects

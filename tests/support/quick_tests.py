@@ -12,6 +12,7 @@ WHOLE_FILES = {
     "exchange": "plan_rows absent_relay chunks clipping encoding error_feedback "
     "first_step later_stages loss_limit outbox step_description",
     "faults": "fault_injector",
+    "homes": "use_counts",
     "launcher": "config event_log imports log_sync releases supervisor",
     "link": "endpoint host_network parsers",
     "recovery": "connectivity drain_requests lost_relays membership rebalancing replica_sites",
