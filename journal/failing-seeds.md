@@ -10,6 +10,26 @@ and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 100027
 Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
 (`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. Of 4,750 on eebfe2b, five fail; they are in the second table below, and fail on 3f7ae2d too.
 
+## On the bucket exchange
+
+Of the twelve open seeds below, five still fail: `1103520`, `1400842`, `1302698`, `50008016` and `50016176`. The other seven pass, probably only because their timing has changed, and left the test.
+New seeds from 71000000, across `--relays`, `--restarts` and `--sequential`, added these:
+
+| Seed | Miss | Cause |
+|---|---|---|
+| `71001156 --sequential` | 1.9 s in step 1 at a worker | The inter-site MTU is 1280, and the remote workers get their first assignment 1.4-1.7 s after the others. Why was not traced |
+| `71001292 --sequential` | 1-7 ms at a worker | 17 workers with fp32 values and `transport.site_rate_mbit = 50` need 280 of 300 ms in every step |
+
+Porting the scripted tests found what no seed had:
+
+| Bug | Fix |
+|---|---|
+| A substitute trained a step that a hop had accepted from the evicted worker. It needs a substitute that chooses its partition for the open step only after the eviction | Servers report fence steps again (`test_fence_steps.py`). The guess that the hops' member lists made them needless held only for the worker's own successor |
+| A step waited beyond its timer for a rejoining worker, whose offer came up to a whole computation after the others had begun | Only a generation's first step waits for everyone |
+| A relay logged nothing for a step without due workers | It logs every step after its first |
+| A move was announced for step 2^31 | None is announced beyond `job.step_count` |
+| Uniformly random rows moved once, in about 10,000 steps of an owner | The standard score that permits moves rose from 3 to 4.5. In five regional seeds, 0-5% fewer increments then reached a moved row |
+
 ## Open
 
 | Seed | Cause |

@@ -6,13 +6,11 @@ from ltps.simulation.__main__ import run_seed
 from tests.known_issues.support import mark_known_issue
 
 SEEDS = {
-    "deadline": [
-        *("1103520", "1400842", "1302698 --relays", "1706837 --relays"),
-        *("1707296 --relays", "1304937 --handovers", "1810071 --handovers --relays"),
-    ],
+    "deadline": ["1103520", "1400842", "1302698 --relays", "71001292 --sequential"],
     "unexplained": [
-        *("50001197", "50002004 --relays", "50014139 --restarts --relays"),
-        *("50008016 --sequential --restarts --relays", "50016176 --sequential --restarts --relays"),
+        "71001156 --sequential",
+        "50008016 --sequential --restarts --relays",
+        "50016176 --sequential --restarts --relays",
     ],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
