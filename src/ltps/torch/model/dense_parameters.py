@@ -28,7 +28,7 @@ class DenseParameters:
         parameters: dict[str, Tensor],
         layout: Layout,
         snapshot: Values,
-        released_bytes: int = 0,
+        released_bytes: int,
     ) -> None:
         """Make `parameters` views of `snapshot`, so that a pull needs no copy into the model.
 

@@ -86,7 +86,7 @@ class ModelReplica:
         for name, ids in predicted_ids.items():
             self.tables[name].announce_ids(ids)
 
-    def bind_snapshot(self, layout: Layout, snapshot: Values, released_bytes: int) -> None:
+    def bind_snapshot(self, layout: Layout, snapshot: Values, released_bytes: int = 0) -> None:
         """`released_bytes` is the size of the initial values, tables included."""
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot, released_bytes)
         self._dense_rows = layout.dense_rows
