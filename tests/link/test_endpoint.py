@@ -179,6 +179,17 @@ def test_probes_outlast_a_burst_of_loss():
     assert network.run_until(lambda: receiver.node.messages, timeout_s=0.12)
 
 
+def test_copies_of_a_probe_get_several_acknowledgments():
+    network = VirtualNetwork(Conditions(loss=1))
+    sender, receiver = network.add_pair()
+    sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
+    network.run_for(0.04)
+    [(_, probes)], _ = sender.endpoint.take_datagrams(0.1)
+    receiver.endpoint.receive_datagrams(probes, sender.peer.address, 0.1, 0.1)
+    [(_, acknowledgments)], _ = receiver.endpoint.take_datagrams(0.1)
+    assert (len(probes), len(acknowledgments)) == (32, 4)
+
+
 def test_a_new_black_hole_reduces_the_chunk_size_and_loses_no_payload():
     network = VirtualNetwork()
     sender, receiver = network.add_pair()

@@ -194,6 +194,8 @@ def _handle_control(
     if kind == wire.UNRELIABLE:
         size = min(value, body_size)
         _deliver_copy(core, state.UNRELIABLE_RECEIVED, connection.address, 0, body, size)
+    elif kind == wire.PROBE:
+        connection.unacked_probe_count += body_size == 0
     elif kind == wire.MTU_PROBE:
         path_mtu.handle_probe(core, connection, value, body_size)
 

@@ -358,7 +358,9 @@ def fill_output(core: Core, now: float) -> float:
         while connection.first_unreliable and _has_room(core):
             _send_unreliable(core, connection)
         if now >= connection.ack_time:
-            _send_ack(core, connection, now)
+            for _ in range(min(max(connection.unacked_probe_count, 1), state.ACK_REDUNDANCY)):
+                _send_ack(core, connection, now)
+            connection.unacked_probe_count = 0
         if now >= connection.loss_time:
             recovery.resolve_packets(core, connection, state.view_words(address, 0), now)
         if now >= path_mtu.get_round_time(connection):

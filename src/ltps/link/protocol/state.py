@@ -340,6 +340,8 @@ class Connection(Record):
     """Decaying counts of the chunks that a repair replaced, and of those that arrived after it."""
     loss_remainder: float
     ack_time: float = math.inf
+    unacked_probe_count: int
+    """Each gets an acknowledgment, since their copies suggest loss in either direction."""
     sent_ack_number: int
     input_epoch: int = -2
     lowest_numbers: Annotated[Words, int, ACK_REDUNDANCY]
