@@ -41,6 +41,8 @@ _OVERFLOW_MEMORY_S, _CAUTIOUS_ROUND_COUNT = 3.0, 128
 """For this long after an overflow, it takes so many rounds."""
 _HIDDEN_GROWTH = 0.002
 """Per round, if only overflows reveal the queue."""
+_MIN_RELIABLE_QUEUE_SIZE = 3000
+"""With a smaller target, a single long delay may be noise, and does not end the start."""
 _MIN_ROUND_S = 0.001
 _RATE_INTERVAL_S = 0.02
 _MIN_RTT_LIFETIME_S = 10.0
@@ -172,6 +174,7 @@ def _finish_round(path: Path, now: float) -> None:
     delay, target = path.round_delay_sum / path.round_sample_count, _get_target_delay(path)
     if path.is_starting:  # The noise is not measured yet.
         delay = path.round_min_delay
+    was_queue_long = path.is_queue_long
     path.is_queue_long = delay > 1.5 * target + _MIN_NOISE_S + 2 * view_noise(path).mean_s
     duration_s = max(_MIN_ROUND_S / 2, path.network_rtt / 3)
     is_rate_used = path.is_limited and path.round_sent_size > path.rate * duration_s
@@ -181,7 +184,8 @@ def _finish_round(path: Path, now: float) -> None:
         growth *= (
             _BULK_YIELD_FACTOR if path.is_bulk and growth < 0 and not is_queue_hidden(path) else 1.0
         )
-        path.is_starting &= delay < 2 * target
+        needs_confirmation = path.rate * target < _MIN_RELIABLE_QUEUE_SIZE and not was_queue_long
+        path.is_starting &= delay < 2 * target or needs_confirmation
         path.empty_round_count = (path.empty_round_count + 1) * (delay < target / 4)
         is_cautious = now < path.overflow_time + _OVERFLOW_MEMORY_S
         if is_cautious and is_queue_hidden(path):
