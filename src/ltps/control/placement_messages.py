@@ -100,6 +100,10 @@ class DrainRequested(Message, frozen=True):
     """A server's name, a host id or an IP address."""
 
 
+class DepartureRequested(Message, frozen=True):
+    """From a launcher that leaves the job, through the coordinator, to its host's workers."""
+
+
 class DrainEnded(Message, frozen=True):
     servers: list[str]
     error: str | None

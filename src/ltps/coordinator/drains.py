@@ -1,6 +1,6 @@
 """Answers drain requests once their servers can stop without a rollback or a lost replica."""
 
-from ltps.control.placement_messages import DrainEnded, DrainRequested
+from ltps.control.placement_messages import DepartureRequested, DrainEnded, DrainRequested
 from ltps.coordinator.checkpoints import CheckpointScheduler
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
@@ -23,6 +23,11 @@ class DrainTracker:
 
     def handle_request(self, client: Member, request: DrainRequested) -> None:
         self._requests[client] = request.node
+
+    def forward_departure(self, launcher: Member) -> None:
+        for member in self._membership.get_members("worker"):
+            if member.slot.host_id == launcher.slot.host_id:
+                self._membership.send_message(member, DepartureRequested())
 
     def cancel_drains(self) -> None:
         """Use all servers for the last checkpoint: a preemption signals every host at once."""

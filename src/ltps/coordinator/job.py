@@ -10,6 +10,7 @@ from ltps.control.best_messages import BestMessage, SnapshotAccepted
 from ltps.control.exit_messages import WorkerExited
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import (
+    DepartureRequested,
     DrainRequested,
     HandoverReport,
     RoutingStarted,
@@ -217,6 +218,8 @@ class JobController:
                 member.started_routing = message
             case DrainRequested():
                 self._drains.handle_request(member, message)
+            case DepartureRequested():
+                self._drains.forward_departure(member)
             case messages.WorkerFinished():
                 member.finish = message
             case messages.CheckpointRequested():

@@ -26,7 +26,7 @@ from ltps.control.best_messages import (
     CheckpointsPinned,
 )
 from ltps.control.exit_messages import ServersListed, WorkerExited
-from ltps.control.placement_messages import DrainEnded, DrainRequested
+from ltps.control.placement_messages import DepartureRequested, DrainEnded, DrainRequested
 from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
 from ltps.control.session import SessionNode
@@ -125,6 +125,9 @@ class CoordinatorClient(SessionNode):
 
     def replace_best_score(self, score: Score) -> None:
         self._send_persistent(BestRescored(score))
+
+    def request_departure(self) -> None:
+        self._send_to_leader(DepartureRequested())
 
     def request_drain(self, node: str) -> None:
         """Move all work off a server ("server:3") or a host (its id or IP address)."""

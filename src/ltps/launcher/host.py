@@ -144,7 +144,10 @@ class HostLauncher:
             if self._local_outcome:
                 if self._is_saving and self._client.is_stopping:
                     self._extend_local_timeout()
-                if time.monotonic() >= self._local_outcome_time or self._can_depart():
+                if time.monotonic() >= self._local_outcome_time:
+                    return self._local_outcome
+                if self._can_depart():
+                    self._release_workers()
                     return self._local_outcome
             elif self._signals:
                 self._request_stop(describe_signal(self._signals[0]))
@@ -198,6 +201,13 @@ class HostLauncher:
         if result.error:
             print_error(f"warning: {result.error}")
         return True
+
+    def _release_workers(self) -> None:
+        """Let them exit between two batches. The loss of a relay costs a rollback anyway."""
+        if not self._supervisor.has_processes("relay"):
+            self._supervisor.cancel_starts("worker")
+            self._loop.call_soon(lambda _: self._client.request_departure())
+            self._stop_processes("worker", timeout_s=self._config.cluster.failure_timeout_s)
 
     def _set_local_outcome(self, outcome: Outcome, delay_s: float) -> None:
         self._local_outcome, self._is_saving = self._local_outcome or outcome, False

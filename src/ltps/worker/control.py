@@ -11,6 +11,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
+from ltps.control.placement_messages import DepartureRequested
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.control.script_messages import (
     BuffersProvided,
@@ -72,6 +73,8 @@ class WorkerControl(ScriptSession):
         self._is_loading = False
         self.first_step: int | None = None
         """Of a rejoining worker."""
+        self.is_departing = False
+        """Whether its host leaves the job, so that it begins no further step."""
         self.is_sequential = False
         self.has_script_started = False
         """Set by the owner: whether a `begin_step` has returned."""
@@ -348,6 +351,8 @@ class WorkerControl(ScriptSession):
                 self._is_validated = message.score is not None
                 # All workers must answer before the means that follow the announcement.
                 self._submit_offered_state(self.checkpoint_step)
+            case DepartureRequested():
+                self.is_departing = True
             case PartitionsAssigned():
                 self._handle_reader_orders(message)
             case SequentialStepsRequired():

@@ -34,6 +34,8 @@ from ltps.tensors.model import Hyperparameters, ModelSpec
 from ltps.worker.control import WorkerControl
 from ltps.worker.renormalization import RowRenormalizer
 
+DEPARTURE_DELAY_S = 0.1
+"""For the delivery of a departing worker's last rows within its site, repairs included."""
 FINAL_PULL_TIMEOUT_COUNT = 10
 """In failure timeouts. No recovery replaces a server that is lost after the job has finished."""
 
@@ -83,6 +85,7 @@ class WorkerNode:
         self._operation: Callable[[float], float | None] | None = None
         """The outstanding call. It returns None when complete, else its next timer."""
         self._wait_start_time: float | None = None
+        self._departure_time = math.inf
         self.is_closed = False
         """Whether the outcome is known and the final account is logged."""
 
@@ -171,6 +174,8 @@ class WorkerNode:
                 return math.inf
             if plane.has_steps_left and not plane.can_start_step(allows_pending_dense):
                 return math.inf
+            if plane.has_steps_left and self.control.is_departing:
+                return self._depart(plane, now)
             step_start = self._start_step(plane) if plane.has_steps_left else None
             if step_start is None and self._caller_generation != plane.context.generation:
                 self._log_final_absence(plane)
@@ -184,6 +189,16 @@ class WorkerNode:
         if plane := self._data_plane:
             plane.phases.end_phase(plane.step, "data")
         self._operation = try_begin
+
+    def _depart(self, plane: WorkerExchange, now: float) -> float:
+        """Exit between two batches, since only a rollback removes a part of one."""
+        if plane.get_oldest_version() < plane.step:  # The private rows follow this version.
+            return math.inf
+        self._departure_time = min(self._departure_time, now + DEPARTURE_DELAY_S)
+        if now < self._departure_time:
+            return self._departure_time
+        self.control.leave_job("its host has left the job")
+        return math.inf
 
     def has_dense_rows(self, rows: range) -> bool:
         """Return whether `rows` are current, or the step is interrupted. Safe on any thread."""
