@@ -26,12 +26,13 @@ Cells are the median transfer as a multiple of the limit, and the share that ove
 | Move toward the senders' mean rate | 1.04 | 1.20 / 25% | 1.12 | 1.51 / 23% | 1.63 |
 | Count only jumps that no queue explains; start by the minimum delay | 1.05 | 1.39 / 59% | 1.13 | 1.68 / 32% | 1.56 |
 | After an overflow that noise hides, cut by 15% and grow by 0.2% per round | 1.05 | 1.16 / 7% | 1.14 | 1.52 / 18% | 1.51 |
-| Ignore jumps below 1 ms, and a smaller minimum target (final) | 1.04 | 1.19 / 7% | 1.19 | 1.51 / 14% | 1.47 |
+| Ignore jumps below 1 ms, and a smaller minimum target | 1.04 | 1.19 / 7% | 1.19 | 1.51 / 14% | 1.47 |
+| A single long delay does not end the start of a small rate (final) | 1.04 | 1.19 / 7% | 1.17 | 1.46 / 15% | 1.39 |
 
 Without a delay signal, rates ranged from 8 to 190 MB/s, and the slowest ended the step. A sender has only 170 packets per step, so loss equalizes them too slowly.
 One header byte for the rate, and its mean in acknowledgments, fixed that. A noise allowance weighted by the inverse square root of the rate became unnecessary.
 
-The last row has a cost: a lone sender with 1 ms of noise went from 1.28 to 1.88, against 1.61 at first. A threshold that grows with the number of senders is untried.
+Ignoring small jumps has a cost: a lone sender with 1 ms of noise went from 1.28 to 1.88, against 1.61 at first. A threshold that grows with the number of senders is untried.
 Real processes in `reference` take 106-108 ms instead of 100-105, in runs that did not alternate.
 
 Wrong guesses:
@@ -61,6 +62,7 @@ But among 21 senders, those that saw no overflow starve one that did, for up to 
 | It is at least 4 KB per sender | Below 15 ms | 12% | 13% |
 | 2 KB | 18 ms | 4% | 3% |
 | A sender below the mean rate lifts it | 15 ms | 9% | 12% |
-| The same after 1 s (chosen) | 18 ms | Below 3% | 5% |
+| The same after 1 s | 18-25 ms | Below 3% | 5% |
+| After 0.5 s (chosen) | 19 ms | Below 3% | 8% |
 
-None meets the old link's figures for both, which is a known issue. The old link pooled losses over a site's senders; a flag beside the rate code could do that, and is untried.
+These results vary much with unrelated changes of timing. None meets the old link's figures for both, which is a known issue. The old link pooled losses over a site's senders; a flag beside the rate code could do that, and is untried.
