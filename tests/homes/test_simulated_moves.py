@@ -96,6 +96,17 @@ def test_rows_move_between_any_shards(shard_count, server_count):
     assert result.counts["moved_cells"] > 100
 
 
+def test_uniform_rows_stay_while_a_site_uses_the_aggregators_of_others():
+    scenario = create_scenario(
+        {"job.step_count": 90}, [Fault("drain", "server:0")], region_step_count=None
+    )
+    result = Simulation(dataclasses.replace(scenario, rules=[])).run()
+
+    assert not result.violations
+    assert result.get_records("shard_activated")[0]["step"] < 30
+    assert count_moved_rows(result) == 0
+
+
 def test_read_of_a_move_that_never_happens_is_redirected(monkeypatch):
     """After a "compact" job, scripts read the version after the last one."""
     redirects = record_results(monkeypatch, Hop, "_send_redirect")

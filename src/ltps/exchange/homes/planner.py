@@ -36,6 +36,8 @@ class MovePlanner:
             site: home
             for home, site in enumerate(context.config.cluster.sites[: layout.home_count])
         }
+        self._knows_origins = all(map(topology.has_aggregators, self._site_homes))
+        """Otherwise a home's uses would count for the site that aggregates them."""
         self._lead = context.directory.lead
         self._uses: list[tuple[int, Ids]] = []
         """The homes and positions of the open step's gradients."""
@@ -77,7 +79,7 @@ class MovePlanner:
 
     def record_parts(self, parts: list[Part]) -> None:
         """Call this for the open step's own gradients of table rows."""
-        for part in parts:
+        for part in parts if self._knows_origins else ():
             if (home := self._site_homes.get(part.client.peer.site)) is not None:
                 self._uses.append((home, part.positions))
                 self._workers[home] |= int.from_bytes(part.header.provenance.contributors, "little")
