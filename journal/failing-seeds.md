@@ -17,7 +17,7 @@ New seeds from 71000000, across `--relays`, `--restarts` and `--sequential`, add
 
 | Seed | Miss | Cause |
 |---|---|---|
-| `71001156 --sequential` | 1.9 s in step 1 at a worker | The inter-site MTU is 1280, and the remote workers get their first assignment 1.4-1.7 s after the others. Why was not traced |
+| `71001156 --sequential` | 1.9 s in step 1 at a worker | The inter-site MTU is 1280, and the remote workers get their first assignment 1.4-1.7 s after the others. Fixed: small messages that the path dropped bypassed the pacer but were charged to it, without a bound. `6020 --handovers` stalled for 55 s that way |
 | `71001292 --sequential` | 1-7 ms at a worker | 17 workers with fp32 values and `transport.site_rate_mbit = 50` need 280 of 300 ms in every step |
 
 Porting the scripted tests found what no seed had:

@@ -8,7 +8,6 @@ from tests.known_issues.support import mark_known_issue
 SEEDS = {
     "deadline": ["1103520", "1400842", "1302698 --relays", "71001292 --sequential"],
     "unexplained": [
-        "71001156 --sequential",
         "50008016 --sequential --restarts --relays",
         "50016176 --sequential --restarts --relays",
     ],

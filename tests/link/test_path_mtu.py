@@ -122,6 +122,16 @@ def test_probes_for_lost_peers_leave_room_on_a_slow_link():
     assert network.run_until(lambda: receiver.node.messages == [message], timeout_s=1)
 
 
+def test_small_messages_that_a_black_hole_drops_do_not_stall_their_site_link():
+    network = VirtualNetwork(Conditions(mtu=1280))
+    sender, *receivers = (network.add_process(site, create_link_config(3)) for site in "abbbbbbbbb")
+    for receiver in receivers:
+        sender.add_peer(receiver)
+        for size in (1300, 1300, 1300, 5000):
+            sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0, bytes(size)))
+    assert network.run_until(lambda: not sender.endpoint.has_undelivered_messages(), timeout_s=0.5)
+
+
 def test_messages_cross_a_narrow_path_without_limiting_the_chunk_size():
     network = VirtualNetwork(Conditions(mtu=1500))
     sender, receiver = network.add_pair(mtu=9000)

@@ -125,12 +125,24 @@ def get_quantum_size(path: Path) -> float:
 
 @jitable
 def record_packet(path: Path, packet: SentPacket, now: float) -> None:
-    path.drain_time = max(path.drain_time, now) + packet.packet_size / path.rate
+    # Only messages that bypass the pacer reach this bound. If they are lost, nothing corrects it.
+    duration_s = packet.packet_size / path.rate
+    if path.drain_time < now + 2 * (_get_target_delay(path) + duration_s):
+        path.drain_time = max(path.drain_time, now) + duration_s
     packet.predicted_delay = path.drain_time - now - path.correction_sum
     path.limited_s += path.is_limited * packet.packet_size / path.rate
     path.round_sent_size += packet.packet_size
     path.rate_limit_time = max(path.rate_limit_time, now - _QUANTUM_S)
     path.rate_limit_time += packet.packet_size / path.max_rate
+
+
+@jitable
+def restore_rate(path: Path) -> None:
+    """Undo the response to losses that a black hole has caused."""
+    initial_rate = min(INITIAL_LINK_RATE / path.sender_count, path.max_rate)
+    if path.rate < initial_rate:
+        path.rate = path.mean_rate = initial_rate
+        path.drain_time = -math.inf
 
 
 @jitable

@@ -11,7 +11,7 @@ import math
 
 from ltps.link.compilation import Words, jitable
 from ltps.link.protocol import state
-from ltps.link.protocol.congestion import INITIAL_LINK_RATE
+from ltps.link.protocol.congestion import INITIAL_LINK_RATE, restore_rate
 from ltps.link.protocol.payload_queue import fit_payloads
 from ltps.link.protocol.state import Connection, Core, PathMtu
 from ltps.link.protocol.wire import BASE_MTU, get_body_size
@@ -58,6 +58,8 @@ def _reduce_limit(core: Core, connection: Connection, limit: int) -> None:
     if limit < connection.mtu.limit:
         connection.mtu.limit = limit
         fit_payloads(core, connection)
+        for lane in range(state.LANE_COUNT):
+            restore_rate(state.view_path(connection.path + lane * state.PATH_RECORD_SIZE))
         state.add_result(core, state.MTU_REDUCED, connection.address, limit, 0)
 
 
