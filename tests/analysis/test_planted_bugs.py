@@ -33,11 +33,12 @@ BAD_LINK = Scenario(
     workload=LOSSY.workload,
     rules=[FaultRule(source="site:c", drop=0.8, start_s=0.3, duration_s=2)],
 )
-LOSSY_WORKER = Scenario(
+SLOW_UPLINK = Scenario(
     seed=1,
-    config=create_config({"cluster.sites": ["a"], "sync.loss_limit": 0.5}),
+    config=create_config({"cluster.sites": ["a"], "sync.loss_limit": 0.5, "job.step_count": 15}),
     workload=LOSSY.workload,
-    rules=[FaultRule(source="worker:1", drop=0.8, start_s=0.3, duration_s=2)],
+    # A message takes 0.4 s, so it has partly arrived when the step timer expires.
+    rules=[FaultRule(source="worker:1", rate_mbit=10)],
 )
 KILLED_SERVER = Scenario(seed=1, faults=[Fault("kill", "server:1", delay_s=1.6)])
 DELAYED_WORKER = Scenario(
@@ -194,7 +195,7 @@ class PlantedBug(NamedTuple):
 BUGS = [
     PlantedBug(accept_duplicate_chunks, LOSSY, 1, "distinct chunks"),
     PlantedBug(accept_stale_chunks, DELAYED_WORKER, 1, "older than staleness_bound"),
-    PlantedBug(carry_accepted_chunks_forward, LOSSY_WORKER, 1, "receivers accepted"),
+    PlantedBug(carry_accepted_chunks_forward, SLOW_UPLINK, 1, "receivers accepted"),
     PlantedBug(drop_late_messages, DELAYED_WORKER, 1, "receivers accepted"),
     PlantedBug(compute_without_waiting_for_parameters, SLOW_PULL, 2, "used a dense chunk"),
     PlantedBug(close_a_step_late, LOSSY, 3, "step 20 took"),
