@@ -372,3 +372,17 @@ def test_rejoining_worker_that_missed_its_first_step_lets_no_other_train_the_nex
     simulation.run_until_version(6)
     simulation.faults.inject_fault(Fault("kill", "worker:1", 0.5))
     assert count_batches(run_to_end(simulation), 0) == 19
+
+
+def test_launcher_without_children_that_never_registers_exits_after_the_stall_timeout():
+    simulation = create_simulation([], {"cluster.worker_count": 1}, hosts_per_site=4)
+    launcher, send_burst = simulation.cluster.slots[-1], simulation.network.send_burst
+    assert [slot for slot in simulation.cluster.slots if slot.host is launcher.host] == [launcher]
+
+    def drop_launcher_bursts(source, burst):
+        if source.owner.address != launcher.address:
+            send_burst(source, burst)
+
+    simulation.network.send_burst = drop_launcher_bursts
+    assert run_to_end(simulation).duration_s == pytest.approx(60, abs=1)
+    assert launcher.process is None
