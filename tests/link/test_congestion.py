@@ -176,7 +176,7 @@ def test_many_senders_find_the_rate_of_a_link_with_a_short_queue(loss):
     network = VirtualNetwork(Conditions(loss, site_mbit=1000))
     results = network.start_traffic(Traffic(WIDE_LINK_PROCESSES, 0.4, 4), site_count=2)
     network.run_for(1.6)
-    assert summarize_rounds(results)["round_p50_ms"] < 240 / (1 - loss) / 0.85
+    assert summarize_rounds(results)["round_p50_ms"] < 240 / 0.85
     assert network.get_overflow_fraction() < 0.02
 
 

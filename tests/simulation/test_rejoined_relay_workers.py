@@ -27,4 +27,4 @@ def test_step_waits_for_a_late_relay_that_a_worker_has_just_rejoined(monkeypatch
     [closed] = [x for x in closed_steps if x["hop"] == "shard" and x["step"] in delayed_steps]
     assert closed["interval_ms"] > 600
     [aggregated] = result.get_records("step_closed", hop="aggregator", step=closed["step"])
-    assert set(aggregated["sites"][0]["absent_senders"]) <= {"worker:7"}  # It pushes last.
+    assert not aggregated["sites"][0]["absent_senders"]

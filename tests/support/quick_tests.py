@@ -9,8 +9,8 @@ TESTS_DIRECTORY = Path(__file__).parents[1]
 WHOLE_FILES = {
     "analysis": "absent_server_logs bias commands ended_partitions false_warnings final_absence "
     "late_logs missing_logs pauses placement_changes same_data verification",
-    "exchange": "plan_rows absent_relay chunks clipping encoding error_feedback "
-    "first_step later_stages loss_limit outbox step_description",
+    "exchange": "plan_rows clipping encoding error_feedback first_step loss_limit "
+    "malformed_payloads row_precision step_description",
     "faults": "fault_injector",
     "homes": "use_counts",
     "launcher": "config event_log imports log_sync releases supervisor",
