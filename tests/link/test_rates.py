@@ -98,3 +98,37 @@ def test_site_rate_is_divided_among_the_senders():
     network.run_until_idle()
     assert network.now - start_time == pytest.approx(0.3, rel=0.05)
     assert 0.15 < senders[0].get_counters().rate_limited_s < 0.33
+
+
+def create_measured_network(loss, delay_ms):
+    """Return a network whose first host has measured the path's loss rate."""
+    network = RuleNetwork(rules=[{"drop": loss, "delay_ms": delay_ms}])
+    sender, receiver = network.hosts
+    sender.send_payload(receiver, 0, create_payload(300 * 1416))
+    network.run_for(1)
+    return network
+
+
+@pytest.mark.parametrize("chunk_count", [1, 7, 40])
+def test_payloads_with_parity_rarely_need_a_round_trip(chunk_count):
+    network, late_count = create_measured_network(0.2, delay_ms=20), 0
+    sender, receiver = network.hosts
+    for tag in range(500):
+        start_time = network.now
+        sender.send_payload(receiver, tag, create_payload(chunk_count * 1416))
+        network.run_until_idle()
+        late_count += receiver.deliveries.pop()[-1] - start_time > 3 * 0.02
+        network.run_for(0.1)
+    assert late_count <= 5
+
+
+@pytest.mark.parametrize(("chunk_count", "loss"), [(7, 0.1), (40, 0.1), (500, 0.2)])
+def test_counters_show_the_loss_before_parity_and_repairs(chunk_count, loss):
+    network = create_measured_network(loss, delay_ms=1)
+    sender, receiver = network.hosts
+    for tag in range(200):
+        sender.send_payload(receiver, tag, create_payload(chunk_count * 1416))
+        network.run_until_idle()
+    counters = sender.get_counters()
+    lost_fraction = counters.lost_datagrams_by_site["b"] / counters.sent_datagram_count
+    assert lost_fraction == pytest.approx(loss, rel=0.1)
