@@ -47,6 +47,7 @@ exec "$@"
 KERNEL_FAULT_PREFIX = ["unshare", "--net", "sh", "-ec", KERNEL_FAULT_SCRIPT, "sh"]
 """Drops and duplicates whole GSO packets."""
 PRIVATE_ROWS = {"sync.prefetch_depth": 2}
+COMPACT = {"transport.encoding": "compact"}
 RELAYS = {"transport.host_relay": True}
 DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
@@ -149,8 +150,8 @@ def test_training_waits_for_a_partition_without_a_reader(jobs):
     [
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK, False, id="processes"),
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK | STATELESS, False, id="rejoins"),
-        pytest.param(DISK_FAILURES, NO_PARITY, False, id="disks"),
-        pytest.param(HOST_FAILURES, PRIVATE_ROWS, True, id="hosts"),
+        pytest.param(DISK_FAILURES, NO_PARITY | COMPACT, False, id="disks"),
+        pytest.param(HOST_FAILURES, PRIVATE_ROWS | COMPACT, True, id="hosts"),
         pytest.param(
             RELAY_FAILURES + 2 * PLACEMENT_FAILURES,
             {**ONE_ROW_PER_CHUNK, **PRIVATE_ROWS, **RELAYS, **SPARE_SERVERS},
