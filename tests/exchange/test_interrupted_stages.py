@@ -39,6 +39,8 @@ with Trainer(model, optimizer, scheduler) as trainer:
         rows = model.rows(torch.tensor([index, *range(80, 80 + 1024)])).sum()
         loss = -rows - model.dense(1 + 0 * rows.expand(16384, 64))[0, index]
         with PausingMode() if trainer.step_index == 5 else contextlib.nullcontext():
+            while index >= 76 and not (DIRECTORY / "drained").exists():
+                time.sleep(0.02)  # In the last step, since a drain fails if the job ends first.
             trainer.minimize_loss(loss)
 """
 
@@ -63,6 +65,7 @@ def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_re
         time.sleep(2 * SETTINGS["cluster.failure_timeout_s"])  # No timeout may end the wait.
     continue_script(jobs)
     drain.wait_for_exit()
+    (jobs.directory / "drained").touch()
     job.wait_for_exit()
     applying_steps = job.load_model()["dense.weight"][:, 0].round() - 1
     assert applying_steps[20:24].tolist() == [5, 5, 5, 5]
