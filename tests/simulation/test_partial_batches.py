@@ -65,3 +65,8 @@ def test_lost_relay_is_detected_if_a_finished_worker_is_evicted_last():
     settings = {"transport.host_relay": True, "cluster.failure_timeout_s": 1.0}
     simulation = create_simulation(faults, settings, workload=workload, has_launchers=False)
     assert list_rollback_reasons(run_to_end(simulation)) == ["lost the relay of worker:0"]
+
+
+def test_worker_without_private_rows_has_pushed_its_whole_batch_before_the_next_version():
+    simulation = create_simulation([KILL], SETTINGS | {"sync.prefetch_depth": 0})
+    assert list_rollback_reasons(run_to_end(trigger_step_kill(simulation, is_partial=True))) == []

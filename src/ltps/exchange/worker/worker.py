@@ -240,7 +240,8 @@ class WorkerExchange:
             self._upstream.send_gradient(step, SHARED, shared, description, self._provenance)
             self.phases.end_phase(step, "row_push")
             self._unsent_private = step, private, description
-            if description.is_urgent or context.relay:  # A relay delays the private rows itself.
+            # A relay delays the private rows itself. Without any, the batch is complete at once.
+            if description.is_urgent or context.relay or not private.is_set.any():
                 self._send_private_rows()
         return description
 
