@@ -8,3 +8,5 @@
    what do a server and a relay cost per step? This is the smallest cluster with that load, so it finds the flaws first.
 2. On 64 and 64, with 2.5 Gbit/s site links: what is the step beside db24485's on the same machines, where does its time go, how
    fast do homes settle, and how long does a checkpoint take?
+3. The first run of 2 changed the aggregators seven times in 100 s, and found a fault in the choice of homes. With both fixed: what are the step and the remote share,
+   in alternating runs with db24485, and with `--shuffle-sites`?
