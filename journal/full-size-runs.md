@@ -10,3 +10,4 @@
    fast do homes settle, and how long does a checkpoint take?
 3. The first run of 2 changed the aggregators seven times in 100 s, and found a fault in the choice of homes. With both fixed: what are the step and the remote share,
    in alternating runs with db24485, and with `--shuffle-sites`?
+4. On 9 and 9 again, since clipped steps now send their rows and tiles early: what does clipping add, in alternating runs with db24485?
