@@ -1,8 +1,8 @@
 # The bucket exchange
 
 A full-size step took 1,368 ms, of which 543 passed after the slowest worker had finished ([table](where-the-time-goes.md)).
-The old exchange closes whole stages, parses ids at every hop, and needs every sender's end marker. `ltps.buckets` replaces it.
-It runs with `LTPS_EXCHANGE=buckets`, and is not the default yet; the last section says why.
+The old exchange closes whole stages, parses ids at every hop, and needs every sender's end marker. Buckets replace it.
+Until the last section, they ran beside it, selected by `LTPS_EXCHANGE=buckets`.
 Its transport is in [flow-transport.md](flow-transport.md), and the worker's side in [worker-tiles.md](worker-tiles.md).
 
 ## Structure
@@ -84,13 +84,26 @@ Milliseconds after the median worker has pushed its rows, regional, in the run w
 The script takes 76 ms, of which about 20 follow that push. The tower alone needs 65 ms of each link, and the links are idle until the first sums leave at 27-34 ms.
 So the tiles bound the step, not the rows. Untried: smaller tiles, sending early replies in that idle time, and less parity within a site.
 
-## Before it becomes the default
+## As the only exchange
 
-With the variable set, 176 of the first 2,938 tests of a partial run failed. It omitted those named after handovers and drains. Most plant a bug in the old code, move a shard, or expect an event at the `shard` hop
-that an aggregator now logs. Not all were diagnosed.
+It replaced the old one once [homes](homes.md) and [placement changes](placement-changes.md) ran on it. Porting the old tests found what it had lost; see [the close rule](bucket-close-rule.md).
 
-- Server i must be in site `i % home_count` for a home to be a site. `Topology` routes any placement correctly, but `connections` and `locate_owners` know only default homes.
-- The limit on discards is gone, since nothing is discarded.
+`reference` at 10% loss, over the last 75-80 steps of runs of 150-170, which had settled homes. Steal is the seconds that the virtual CPUs waited.
+
+| Variant | Mean step, ms (steal) |
+|---|---|
+| Default | 200 (1), 194 (1), 237 (105), 232 (69) |
+| Early replies are not held | 199 (0) |
+| Six tiles instead of three, with the earlier transport | 202 (2) |
+| No parity on paths under 0.5 ms | 196 (1), 220 (43) |
+| No parity | 209 (29), 212 (14) |
+| No loss | 167 (1) |
+
+No variant is clearly better. What stands between 195 and 150 ms: a server's socket thread is busy for 150 ms of each step, 80-87% of that in the kernel, which segments, filters and routes every packet
+of the testbed inside `sendmmsg`. The exchange takes 45 ms on the other thread. So a hop within a site takes 20 ms, and the tiles are on their way for 115 ms although they need 65 ms of each link.
+
+Still open:
+
 - A message lists its contributors, but nothing checks them for overlap, and senders keep nothing for a resend.
-- The promise checker reports unlogged loss in `test_every_step_meets_the_deadline_under_sustained_loss`.
-- Nothing larger than `reference` has run on it.
+- A worker's rows and tiles leave at different times, so a kill hits a partly delivered batch, and so rolls back, more often than before.
+- With shuffled sites, a step takes 1.19 times its links' limit.

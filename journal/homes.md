@@ -60,3 +60,5 @@ Each row now changes its site at its own step.
 | Homes, `--shuffle-sites` | Last 30 of 70 | 344 |
 
 With homes, windows of 20 steps took 301, 230, 209, 204, 199, 200 and 197 ms, and moves were 0.4 of 12.7 MB per step on the site links. With shuffled sites, no row moved.
+
+Of 360 new seeds with `--homes` and relays or handovers, none had a wrong value. Seed 910088 with `--relays` has a deadline miss that `ltps verify` does not explain.
