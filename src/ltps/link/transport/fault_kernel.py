@@ -50,6 +50,8 @@ class Delivery(Record):
     """One delivered copy of a datagram."""
 
     delay: float
+    release_time: float
+    """On a tick of the clock, so that rounding never swaps the datagrams of two calls."""
     is_corrupt: bool
 
 
@@ -137,6 +139,8 @@ def plan_datagram(faults: FaultArrays, path: int, size: int, now: float) -> int:
         if is_active and faults.paths[path, index] != UNMATCHED:
             count = _apply_rule(faults, path, index, count, size, now)
     for index in range(count):
+        release_tick = math.ceil((now + deliveries[index].delay) * _DELAY_TICKS_PER_S)
+        deliveries[index].release_time = release_tick / _DELAY_TICKS_PER_S
         tick_count = math.ceil(deliveries[index].delay * _DELAY_TICKS_PER_S)
         deliveries[index].delay = tick_count / _DELAY_TICKS_PER_S
     return count

@@ -119,7 +119,7 @@ def _queue_output(
             if not delivery.delay and not delivery.is_corrupt:
                 _queue_datagram(io, address, datagram.data, size, True)
                 continue
-            row = delay_queue.push_row(delayed, now + delivery.delay)
+            row = delay_queue.push_row(delayed, delivery.release_time if delivery.delay else now)
             delayed.datagrams[row].address, delayed.datagrams[row].datagram_size = address, size
             delayed.datagrams[row].may_use_gso = now >= connection.segmentation_time
             memmove(get_pointer(delayed.rows[row]), datagram.data, size)
