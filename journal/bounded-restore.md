@@ -30,7 +30,7 @@ The 625 integers of Python's `random` state made a position with eight samples s
 
 | Option | Result |
 |---|---|
-| The last batch only | Accepted two swapped samples earlier (bug-changed-batches.md), and misses a changed file before the current one |
+| The last batch only | Accepted two swapped samples earlier (bugs/changed-batches.md), and misses a changed file before the current one |
 | Compare all in the background (not built) | Doubles the loading for hours, and finds a difference after the next checkpoints have replaced the good one |
 | Ignore fields that depend on random numbers (not built) | A flip with a batch size of 1 agrees by chance in half of the loads, so seeded scripts would be refused |
 | **Eight batches, each with the states that its load drew from** | The first, a recent one, and the lowest Fibonacci hashes of the index. The sample is full at step 8, so its cost is constant |

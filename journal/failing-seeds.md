@@ -5,7 +5,7 @@ since a change of timing moves a seed off its fault. Those that are open are in 
 
 While the excuses were being bounded, 4,550 new seeds across all flags ran on six successive versions. Eleven failed, and all pass now: 10000347 through the oracle,
 and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 10002730, 10003224 and 10004488 through
-[causes that the stricter checker did not measure yet](bug-unbounded-excuses.md).
+[causes that the stricter checker did not measure yet](bugs/unbounded-excuses.md).
 
 Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
 (`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. Of 4,750 on eebfe2b, five fail; they are in the second table below, and fail on 3f7ae2d too.
@@ -46,7 +46,7 @@ All seven were traced a second time on abeddbf, and no timer was wrong. They wer
   after a first stage at 75-85% of the deadline. Sending private rows before the next version would save a part of it, but puts them ahead of critical traffic in every slow step. It was not tried.
 
 An outage of one worker's link with momentum or Adam (`test_deadline_misses.py`) has no safe fix either. For the model, omitting that worker is the same as omitting a slow one,
-which [cost 7-26%](bug-omitted-workers.md), so the step waits and says so.
+which [cost 7-26%](bugs/omitted-workers.md), so the step waits and says so.
 
 Only the faults of these five were read; no fix was tried:
 
@@ -60,10 +60,10 @@ Only the faults of these five were read; no fix was tried:
 
 | Seed | Cause |
 |---|---|
-| `1601803 --restarts --relays` | [A step without readers](bug-step-without-readers.md) |
-| `1400674` | [Path probes congested the link](bug-path-probes-congest-a-link.md) |
-| `8100056 --restarts --relays` | [A server fenced a live relay](bug-fenced-live-relay.md) |
-| `1806385 --relays`, `1506571 --relays`, `1700737 --restarts`, `1803540 --restarts --relays`, `1208698 --restarts` | [False findings](bug-false-findings.md) |
+| `1601803 --restarts --relays` | [A step without readers](bugs/step-without-readers.md) |
+| `1400674` | [Path probes congested the link](bugs/path-probes-congest-a-link.md) |
+| `8100056 --restarts --relays` | [A server fenced a live relay](bugs/fenced-live-relay.md) |
+| `1806385 --relays`, `1506571 --relays`, `1700737 --restarts`, `1803540 --restarts --relays`, `1208698 --restarts` | [False findings](bugs/false-findings.md) |
 | `1505246` | A launcher without children received no datagram during a job of 0.4 s. It cannot tell that from a job that has not started, and exits after `cluster.stall_timeout_s`. The oracle waited for 8 s; it now waits that long for such a launcher only |
 | `9200127 --relays`, `10000347 --relays` | A cold start waits for a server that never returns. The oracle now allows that wait, while such a fault lasts |
 | `1601190 --restarts --relays` | The leader dated a wait for readers by heartbeats that were four steps old, outside the checker's window |

@@ -25,13 +25,13 @@ Its expected failure is in tests/known_issues/test_unchecked_result.py.
 The first host has all expected servers and an empty disk, and the others have not started. That is exactly a first launch, and the other hosts can be late by any time. Only
 a wait in every first launch would find them. Their stores are not changed: they are refused as another run's, and the new run trains the same model from step 0.
 
-A [witness in the first host's memory](bug-additional-servers.md) covers a lost disk, but a rebooted or replaced machine has none.
+A [witness in the first host's memory](bugs/additional-servers.md) covers a lost disk, but a rebooted or replaced machine has none.
 The expected failure is in tests/known_issues/test_unawaited_servers.py.
 
 ## A shorter wait for a missing store
 
 Hosts 1 and 2 of three, both current, have the same stores as hosts 1 and 3 after host 1's volume was reverted to a snapshot from before host 3 left: a majority with one record and one manifest.
-The second pair would resume below the saved step. No content of the disks tells them apart. The hosts' [memory](bug-resume-below-the-saved-step.md) does, so the wait stays only after a reboot.
+The second pair would resume below the saved step. No content of the disks tells them apart. The hosts' [memory](bugs/resume-below-the-saved-step.md) does, so the wait stays only after a reboot.
 
 ## Exports count stores, not hosts
 

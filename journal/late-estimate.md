@@ -1,6 +1,6 @@
 # Late gradients with momentum
 
-The detector and the estimate of table rows were later [deleted](bug-omitted-workers.md).
+The detector and the estimate of table rows were later [deleted](bugs/omitted-workers.md).
 
 ## Problem
 

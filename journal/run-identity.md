@@ -101,6 +101,6 @@ thread failed at first: PyTorch's handler saw the wrong sender and reported a ki
 
 ## Later changes
 
-[bug-host-of-another-run.md](bug-host-of-another-run.md), [bug-stores-of-another-run.md](bug-stores-of-another-run.md),
-[bug-etcd-value-of-another-run.md](bug-etcd-value-of-another-run.md) and [bug-restart-deletes-too-much.md](bug-restart-deletes-too-much.md)
+[bugs/host-of-another-run.md](bugs/host-of-another-run.md), [bugs/stores-of-another-run.md](bugs/stores-of-another-run.md),
+[bugs/etcd-value-of-another-run.md](bugs/etcd-value-of-another-run.md) and [bugs/restart-deletes-too-much.md](bugs/restart-deletes-too-much.md)
 replace parts of this design.

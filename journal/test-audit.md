@@ -1,7 +1,7 @@
 # Audit of the tests that were replaced or loosened
 
 A model that wrote none of the tests read every removed or changed line of `git diff 917737f 286d466 -- tests benchmarks`,
-and the loosened checks that [the earlier review](bug-unbounded-excuses.md) had left out. All results are for 286d466.
+and the loosened checks that [the earlier review](bugs/unbounded-excuses.md) had left out. All results are for 286d466.
 
 ## Tests of known issues that were rewritten
 
@@ -119,7 +119,7 @@ Two independent model reviewers read them. No seed or numeric tolerance changed,
 | Test | Change | Reason |
 |---|---|---|
 | `test_replacement_trains_while_another_lost_host_is_absent` | A host with a new name now waits with a message | The old assertion demanded a guess between two vacant indexes |
-| `test_script_that_cannot_run_twice_gets_a_new_process` | It runs without a relay | A [second restart behind a relay](bug-late-script-restart.md) is an open bug with its own test, and failed it once |
+| `test_script_that_cannot_run_twice_gets_a_new_process` | It runs without a relay | A [second restart behind a relay](bugs/late-script-restart.md) is an open bug with its own test, and failed it once |
 | `test_resume_runs_a_one_time_branch_again` | Its set holds names instead of integers | The set of integers is an open bug, with an expected failure |
 | `test_stores_of_diverged_branches_are_refused` | It uses completed branches | An interrupted branch is now accepted |
 

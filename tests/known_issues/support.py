@@ -1,6 +1,6 @@
-"""Marks for the tests of the README's known issues.
+"""Marks for the tests of docs/known-issues.md.
 
-Each test asserts the correct behavior. After a fix, remove its mark and its line in the README.
+Each test asserts the correct behavior. After a fix, remove its mark and its line on that page.
 `pytest --runxfail tests/known_issues` shows how each one fails.
 """
 

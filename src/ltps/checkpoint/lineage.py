@@ -1,7 +1,7 @@
 """Finds stores on which two launches have continued one run independently.
 
 Each grant reads a majority, and so knows every earlier one that led to a checkpoint. Only disks
-that were reverted to a backup break that rule (journal/bug-revived-history.md).
+that were reverted to a backup break that rule (journal/bugs/revived-history.md).
 """
 
 from typing import NamedTuple

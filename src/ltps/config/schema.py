@@ -123,7 +123,7 @@ class TransportSection(Section):
     encoding: Literal["fp32", "compact"] = "fp32"
     """With "compact", values have 8 to 16 bits, and the `reference` job's step takes about a third
     of the time. It is off because rounding can break promise 6. Turn it on if bandwidth limits the
-    step, after comparing the model in both modes. See journal/bug-rounding-by-default.md."""
+    step, after comparing the model in both modes. See journal/bugs/rounding-by-default.md."""
     mtu: int = Field(default=9000, ge=576, le=9000)
     """An upper bound: a job uses the largest MTU that all its paths carry."""
     site_rate_mbit: float | None = Field(default=None, gt=0)

@@ -1,6 +1,6 @@
 """Detects a batch that was applied only in part, since its worker was evicted meanwhile.
 
-Only a rollback removes it (journal/bug-partial-batches.md). No checkpoint holds it: none is saved
+Only a rollback removes it (journal/bugs/partial-batches.md). No checkpoint holds it: none is saved
 until every server has reported on each eviction, and a relay with such a batch closes no step.
 """
 

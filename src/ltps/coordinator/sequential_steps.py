@@ -1,4 +1,4 @@
-"""Keeps the workers of a sequential job from missing a step (journal/bug-guessed-rejoin.md).
+"""Keeps the workers of a sequential job from missing a step (journal/bugs/guessed-rejoin.md).
 
 A job is *sequential* once a script's iterations depend on earlier ones, as through a data position.
 

@@ -1,7 +1,7 @@
 """A record of a store's progress in the host's memory, which a reverted disk does not affect.
 
 A store that was restored from a backup or a snapshot has the content of one that missed nothing.
-Until the host reboots, its witness tells them apart (journal/bug-resume-below-the-saved-step.md).
+Until the host reboots, its witness tells them apart (journal/bugs/resume-below-the-saved-step.md).
 """
 
 import contextlib

@@ -23,7 +23,7 @@ def can_omit_workers(model: ModelSpec, hyperparameters: Hyperparameters) -> bool
     """Return whether a gradient may join a later step, given the current `hyperparameters`.
 
     A moving average amplifies the delay of a parameter's only writer, and no worker can tell from
-    its own gradients whether there is one (journal/bug-omitted-workers.md).
+    its own gradients whether there is one (journal/bugs/omitted-workers.md).
     """
     return all(
         group.optimizer in _QUORUM_OPTIMIZERS and not options.get("momentum")

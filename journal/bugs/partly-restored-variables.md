@@ -17,7 +17,7 @@ In release 0.3 both started again together.
 
 **Cause.** The slice holds only what reaches a step, a `return` or a metric.
 
-**State.** No fix was tried. A wider slice adds long lists and large copies to the groups, which [then are not restored at all](bug-unrestored-totals.md).
+**State.** No fix was tried. A wider slice adds long lists and large copies to the groups, which [then are not restored at all](unrestored-totals.md).
 Undoing the restore would again give a scheduler the mean of a part of an epoch, which changes the model.
 
 **Test.** `test_resume_keeps_a_total_that_changes_with_a_restored_one` in tests/known_issues/test_inexact_resumes.py.

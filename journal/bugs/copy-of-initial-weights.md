@@ -12,6 +12,6 @@
 
 **Cost.** That second rollback for such a script, and one checksum of the dense parameters at the start of a job with `state` or buffers.
 
-**Limit**, by reading. A copy outside `state`, or of a table's rows, stays the old one, like [any value that the block derives from the initial weights](../README.md#known-issues).
+**Limit**, by reading. A copy outside `state`, or of a table's rows, stays the old one, like [any value that the block derives from the initial weights](../../docs/known-issues.md).
 
 **Test.** `test_rollback_to_other_initial_weights_repeats_their_copy_into_the_state` in tests/training/test_restored_script_state.py.

@@ -1,6 +1,6 @@
 # A restore separated aliases, and suppressed one-time branches
 
-**Found by** an independent model tester of the restored variables. All were regressions of [restoring them](bug-unrestored-variables.md). The tests are in `tests/training/test_restored_aliases.py`.
+**Found by** an independent model tester of the restored variables. All were regressions of [restoring them](unrestored-variables.md). The tests are in `tests/training/test_restored_aliases.py`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -23,7 +23,7 @@ of the loss being noticed. At `sync.loss_limit = 0.5`, two silent workers of fiv
 **Review of 3be2aca.** Its subtraction of only the absent lost workers is right. It documented cause 1 instead of fixing it, for relays only.
 
 **What remains.** Only a leader can evict, and only an eviction ends the wait at the staleness bound. A leader that fails before its first message,
-or before the rollback that a lost relay needs, therefore stops training until there is one again, [unless the worker has exited](bug-leaderless-exits.md). The tester's script loses a host with a relay.
+or before the rollback that a lost relay needs, therefore stops training until there is one again, [unless the worker has exited](leaderless-exits.md). The tester's script loses a host with a relay.
 It passes, but that shows little: it measures the steps within a generation, and that loss now causes a rollback.
 
 **Cost.** A list of the lost workers in one assignment.

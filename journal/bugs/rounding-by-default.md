@@ -21,7 +21,7 @@ harmed a new model.
 **Cost.** On `reference` at 10% loss, at commit abeddbf, the mean step was 422 ms with fp32, 152 ms with these encodings and
 628 ms with tuned TCP (medians of three). In three alternating runs of 120 steps, abeddbf took 136 ms (133-142) with its default, and
 54d4f26 took 413 ms (378-422) with the new one and 145 ms (138-145) with `"compact"`; that commit also has other fixes.
-With [all fixes of 0.4.0](../docs/benchmarks.md), a step takes 2% longer than on abeddbf with `"compact"` and 8% longer with fp32; the ranges overlap.
+With [all fixes of 0.4.0](../../docs/benchmarks.md), a step takes 2% longer than on abeddbf with `"compact"` and 8% longer with fp32; the ranges overlap.
 With `"compact"`, frozen tables and rows whose updates are below int16's resolution take twice
 the bytes, and one bf16 value's largest error doubles.
 

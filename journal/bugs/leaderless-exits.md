@@ -1,6 +1,6 @@
 # A worker that exited without a leader stalled training
 
-**Found by** an independent model tester of the known limits; see [the eviction stalls](bug-eviction-stalls.md).
+**Found by** an independent model tester of the known limits; see [the eviction stalls](eviction-stalls.md).
 
 **Symptom.** After a worker had exited during a coordinator outage, no step was trained until there was a leader again.
 

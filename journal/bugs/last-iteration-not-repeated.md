@@ -25,7 +25,7 @@ without that, an earlier best checkpoint became the job's result. A launcher dow
 
 **Cost.** One more checkpoint in such a rerun.
 
-**Open**, found by a model tester of this fix. If the repeated iteration has the best score, `DIR/best` is still the stop's checkpoint of that step, with the earlier buffers. See bug-exported-buffers.md.
+**Open**, found by a model tester of this fix. If the repeated iteration has the best score, `DIR/best` is still the stop's checkpoint of that step, with the earlier buffers. See exported-buffers.md.
 
 **A race.** That checkpoint took the restored state if its announcement overtook the worker's final state, which failed the test once under load. A final checkpoint now waits for the
 final state, and the test delays that message.

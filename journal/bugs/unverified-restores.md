@@ -34,4 +34,4 @@ With 256 x 84 values per batch and a generator that the dataset shares with the 
 
 **Not fixed.** Skipped code that draws after its last metric call or DataLoader cannot be made up for, so that resume is refused (`test_exact_restores.py`). A result of the model other than the step's loss
 is recomputed in a repeated iteration, since the earlier weights are gone. Variables outside `state` that no assignment in the loop names are neither restored nor reported:
-finding them needs more analysis of the script, which has failed twice. For `load_batch`, stateful sources and the warning, see [bug-changed-batches.md](bug-changed-batches.md).
+finding them needs more analysis of the script, which has failed twice. For `load_batch`, stateful sources and the warning, see [changed-batches.md](changed-batches.md).

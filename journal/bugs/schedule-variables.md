@@ -1,6 +1,6 @@
 # A script was stopped for changing a variable of its LambdaLR
 
-**Found by** a model that reran the case of [unrestored variables](bug-unrestored-variables.md), whose job now stopped without any restore.
+**Found by** a model that reran the case of [unrestored variables](unrestored-variables.md), whose job now stopped without any restore.
 
 **Cause.** No checkpoint held such a variable, so a change was refused. Following methods and other files extended that refusal to scripts of earlier releases.
 

@@ -6,7 +6,7 @@
 |---|---|
 | The integer `pointer` of `self.queue[self.pointer : self.pointer + n] = keys` | By reading, the slice omits an assignment to a range, so the index reaches no step |
 | An LSTM's `self.hidden`, a tuple that each epoch sets to `None`, after a rollback to an epoch's start | Not traced. A single tensor in its place is restored |
-| The gradients of an optimizer in `state` that steps every n-th iteration | A checkpoint has them only [for a repeated iteration](bug-local-gradients.md), so those of the undone steps count twice |
+| The gradients of an optimizer in `state` that steps every n-th iteration | A checkpoint has them only [for a repeated iteration](local-gradients.md), so those of the undone steps count twice |
 
 **State.** No fix was tried: each earlier widening of the restored values broke other scripts.
 

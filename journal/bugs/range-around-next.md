@@ -6,6 +6,6 @@
 
 **Cause.** The data continues at the checkpoint, but the `range` iterator is on the frame's stack, where it cannot be advanced.
 
-**State.** The index is [compared](bug-counters-in-other-code.md), so the verdict is a warning; the result is still wrong. The warning is false if N is only an upper bound and the index is unused. No further fix was tried.
+**State.** The index is [compared](counters-in-other-code.md), so the verdict is a warning; the result is still wrong. The warning is false if N is only an upper bound and the index is unused. No further fix was tried.
 
 **Test.** `range` and `unused_index` in `tests/known_issues/test_inexact_resumes.py`.

@@ -18,4 +18,4 @@ The second never forgot a signal to one worker, and failed the final validation.
 **Test.** `test_validation_that_a_stop_signal_has_truncated_is_repeated` in tests/training/test_selected_means.py.
 
 **Open**, found by a model tester of this fix. With two workers, SIGTERM to one of them and its children in the final validation restarts the script after the last step. The job then exits with 1
-until a rerun. The mean may be of truncated data, and only a new process could repeat it. A finished job admits no worker, for the reason in bug-unreceived-result.md, so no fix was written. tests/known_issues/test_script_restarts.py.
+until a rerun. The mean may be of truncated data, and only a new process could repeat it. A finished job admits no worker, for the reason in unreceived-result.md, so no fix was written. tests/known_issues/test_script_restarts.py.

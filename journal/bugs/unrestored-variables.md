@@ -15,7 +15,7 @@
 | A shuffled loader in `zip` repeated 10 of 48 samples | It drew its order before the generators were restored | The state has their values at the loop's first batch | The same |
 | A generator that drew an epoch's order and a step's negatives failed each resume | It was restored after that order was drawn | Also at the end of the previous loop | The same |
 
-[script-effects.md](script-effects.md) rejected restoring variables, because a flag without what it guards makes a right script wrong. So a group, which is the loop's
+[script-effects.md](../script-effects.md) rejected restoring variables, because a flag without what it guards makes a right script wrong. So a group, which is the loop's
 variables or one object's attributes, is restored only if it has no differing value that is too large or not plain. A reading of a clock is never restored.
 
 **Failed attempts.** A tensor counted as a view of a parameter if its storage was not resizable, but `numpy()` makes any storage so.
@@ -57,4 +57,4 @@ left out, containers are copied before they are read, and `requires_grad` is kep
 - A phase whose `break` follows a skipped validation is refused. The earlier result was the wrong phase.
 - A rollback of a `StatefulDataLoader` with random loader processes reloads the epoch: 631 loads instead of 363 in a job of 320 samples. Otherwise its augmentations would differ.
 
-Three more regressions are in [bug-restored-aliases.md](bug-restored-aliases.md).
+Three more regressions are in [restored-aliases.md](restored-aliases.md).

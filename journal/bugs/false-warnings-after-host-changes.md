@@ -9,7 +9,7 @@
 | A worker substituted for another at the step at which its own partition ended, and one batch too many counted as skipped | The substitution counted as a displaced batch |
 
 **Fix.** A confirmation by a leader that did not end the job is no further launch, if it repeats the previous exit code and no other leader started in between.
-The summary keeps when each node joined from each host, and the network shares use the host of each step bucket. The third is fixed with [the skips past a partition's end](bug-skips-past-a-partitions-end.md).
+The summary keeps when each node joined from each host, and the network shares use the host of each step bucket. The third is fixed with [the skips past a partition's end](skips-past-a-partitions-end.md).
 
 **Cost.** A step's host is found by wall clock, so a clock offset shifts the change by as much.
 

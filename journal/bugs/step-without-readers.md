@@ -7,7 +7,7 @@ Here the choice was that of a rejoining worker whose first step the shards had c
 but its choice still counted. So the others were told to train up to the admission, through a step that only that worker could have read both partitions for.
 
 **Fix.** While a rejoining worker's first step is in doubt, so is the admission step of each partition that it has chosen. Training waits until it reports
-a current first step or is evicted. Both happen without a further step, so this is not the deadlock of [seed 211372](rejoin-fence.md).
+a current first step or is evicted. Both happen without a further step, so this is not the deadlock of [seed 211372](../rejoin-fence.md).
 
 **Cost.** That wait, at most the detection of a lost worker.
 

@@ -24,9 +24,9 @@ number of passes then passed the check by coincidence, and continued in another 
 **Cost.** Within an epoch, some changes of the batch size or the worker count are now refused. A stateful source whose every field is random is replayed.
 A worker's state grows by about 5 kB for each loop after which the script draws random numbers.
 
-**Regression.** The fix for a rate from `step_index` made a resume ignore an edited one; see bug-resumed-rates.md.
+**Regression.** The fix for a rate from `step_index` made a resume ignore an edited one; see resumed-rates.md.
 
-**Not fixed.** A draw that only an unskipped validation precedes, or one beyond the saved states, is now made up for or refused; see [bug-unverified-restores.md](bug-unverified-restores.md).
+**Not fixed.** A draw that only an unskipped validation precedes, or one beyond the saved states, is now made up for or refused; see [unverified-restores.md](unverified-restores.md).
 
 ## Found by the seeded test
 

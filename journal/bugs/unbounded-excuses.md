@@ -8,7 +8,7 @@ In the simulator, a worker's first step had an infinite script time.
 
 **Cause.** These causes were conditions, without a duration, since no log had one.
 
-**Fix.** Each cause has a duration, and they must add up to the miss; [the manual](../docs/verification.md#deadline-misses) lists them.
+**Fix.** Each cause has a duration, and they must add up to the miss; [the manual](../../docs/verification.md#deadline-misses) lists them.
 Three durations are new in the logs, each from one process's clock: `node_lost.inactive_ms`, `peer_responsive` and `leader_regained`.
 A pause or a slow script is spent by the misses that it explains. A worker that `step_delayed` names as required must be so by the logs of the closed steps.
 
@@ -46,7 +46,7 @@ Subtracting the datagrams that the first acknowledgment shows as lost missed tho
 | A lost relayed worker is due for two steps; an aggregator's earlier eviction | Kept: no server can know the relay's step. Each covers one step |
 | The generator never loses a majority | Kept: such a job must stop, which tests/recovery checks |
 | Deadline tests at `nice -20`, with a first interval of 10 s | Kept: promise 3 assumes a CPU, and the first step waits for the imports |
-| The allowances of tests/promises, the quality suite's late cases, and the tests that changed before 0.3.0 | See [the test audit](test-audit.md) |
+| The allowances of tests/promises, the quality suite's late cases, and the tests that changed before 0.3.0 | See [the test audit](../test-audit.md) |
 
 ## Verdicts on the tests that 0.4.0 made less strict
 

@@ -49,7 +49,7 @@ The launch exits with 2, or a running job refuses the host.
 
 | Option | Result |
 |---|---|
-| [Stop the launch that resumes the backup](bug-resume-below-the-saved-step.md) | Tried and undone: every power loss with one host down needed an operator |
+| [Stop the launch that resumes the backup](resume-below-the-saved-step.md) | Tried and undone: every power loss with one host down needed an operator |
 | Detect copied files by their birth time | Not built: it misses a volume's snapshot, and flags stores that were moved to another disk |
 | Let the side with a majority win | Not built: both sides use the same checkpoint ids, so the other side's stores would have to be erased |
 | Compare what the records know | Chosen. It needs no clock, and costs about 40 bytes per leader in the record |

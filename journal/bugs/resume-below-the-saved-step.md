@@ -24,7 +24,7 @@ and before its reply, a server writes the store's record order and newest manife
 A store that is behind names the manifest that it has lost, and the launch exits with 6 unless the other stores rule that checkpoint out. Unlike inode numbers or change times, this also detects a volume's snapshot.
 
 A model tester of the job's result found that the witnesses blocked a restored backup with exit code 6, even with `--resume`, if another host was permanently lost: the option only counted once no server was missing.
-It now skips that check (`test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_missing`), and [abandons the missing host's checkpoints](bug-revived-history.md).
+It now skips that check (`test_launch_stops_if_every_disk_with_the_newest_checkpoint_is_reverted_or_missing`), and [abandons the missing host's checkpoints](revived-history.md).
 
 **Tried and undone.** After a reboot, a launch with fewer than `cluster.server_count` servers exited with 6 unless it had `--resume` or etcd named the checkpoint. That made the expected failure pass.
 A model tester then showed that an ordinary power loss after which one of three hosts stays down needed an operator, as did every such relaunch in new containers, although the manual promises that a majority resumes.
@@ -43,4 +43,4 @@ All three need a disk that undoes an `fsync`. Disks that are *lost*, on any numb
 **Tests.** tests/recovery/test_cold_start.py, and `test_stores_behind_a_link_are_exported_and_start_a_job` in
 tests/recovery/test_replica_hosts.py.
 
-**Open.** The older checkpoint after a reboot has an expected failure in tests/known_issues/test_lost_hosts.py. That launch warns, also with a replaced host, and the absent host is [found to have diverged](bug-revived-history.md) if it returns to a later launch.
+**Open.** The older checkpoint after a reboot has an expected failure in tests/known_issues/test_lost_hosts.py. That launch warns, also with a replaced host, and the absent host is [found to have diverged](revived-history.md) if it returns to a later launch.

@@ -1,6 +1,6 @@
 # A resume lowered the rate twice
 
-**Found by** the model that fixed the [restored guards](bug-restored-aliases.md).
+**Found by** the model that fixed the [restored guards](restored-aliases.md).
 
 **Symptom.** With `if step >= 2 and not is_decayed: group["lr"] *= 0.1; is_decayed = True`, a resume within that loop continued at 0.01 instead of 0.1, without a warning.
 

@@ -12,7 +12,7 @@ as for any missing server. It does not refuse: a night that was deleted in order
 
 **Cost.** A deleted night that is trained again with fewer servers, but the same `cluster.server_count`, starts 2 T before the stall timeout, unless it has `--restart`.
 
-**Open.** A host that was rebooted or replaced has no such file, and [equals that of a first launch](indistinguishable-launches.md). tests/known_issues/test_unawaited_servers.py.
+**Open.** A host that was rebooted or replaced has no such file, and [equals that of a first launch](../indistinguishable-launches.md). tests/known_issues/test_unawaited_servers.py.
 When the other host arrives, the coordinator warns, and says how to resume its run. Stopping the job there was rejected: a leftover host of a deleted night looks the same, and must not end the next one.
 
 **Test.** tests/recovery/test_additional_servers.py.

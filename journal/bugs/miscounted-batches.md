@@ -9,7 +9,7 @@
 
 **Cost.** A log can exceed a very small `logs.max_process_mb` by one segment.
 
-A killed worker's whole batches also counted as skipped under packet loss. Since [partial batches roll back](bug-partial-batches.md), one rerun of that case gave exact counts.
+A killed worker's whole batches also counted as skipped under packet loss. Since [partial batches roll back](partial-batches.md), one rerun of that case gave exact counts.
 
 **Repeated restarts.** A model tester of the rollbacks saw 8 skipped batches reported for 5. Each successor that died before its first push had logged the same first step, and the report summed
 the ranges. It now counts each step once. Test: tests/analysis/test_final_absence.py.
