@@ -87,6 +87,21 @@ def test_unreliable_messages_are_sent_once_and_never_acknowledged():
     assert network.sent_count == 2000
 
 
+def test_datagrams_keep_their_order_if_their_source_becomes_known_between_them():
+    network = VirtualNetwork()
+    sender, receiver = (network.add_process(site, create_config()) for site in "ab")
+    sender.add_peer(receiver)
+    messages = [NumberedMessage(number) for number in range(4)]
+    for message in messages:
+        sender.endpoint.send_unreliable(receiver.peer.peer_id, message)
+    [(_, datagrams)], _ = sender.endpoint.take_datagrams(0.0)
+    receiver.endpoint.receive_datagrams(datagrams[:2], sender.peer.address, 0.0, 0.0)
+    receiver.add_peer(sender)
+    receiver.endpoint.receive_datagrams(datagrams[2:], sender.peer.address, 0.0, 0.0)
+    receiver.endpoint.deliver_inputs(receiver.node, 0.0)
+    assert receiver.node.messages == messages
+
+
 @pytest.mark.parametrize("priority", [0, 63])
 def test_heartbeats_and_control_messages_do_not_queue_behind_data(priority):
     network = VirtualNetwork(Conditions(site_mbit=100))

@@ -393,15 +393,25 @@ class Endpoint:
             cast(Remote, self._open_remote(peer_id, address)),
         )
         if not is_discovery:
-            self._verify_remote(remote, address)
-            kernels.consume_datagrams(
-                self._address, datagram, np.array([len(datagram)]), 0, now, now
-            )
-            self._collect_results()
+            self._consume_introduction(remote, datagram, address, now)
         elif number > remote.discovery_number:
             remote.discovery_number, remote.is_verified = number, remote.is_verified and not is_new
             size = int.from_bytes(header[16:], "little") >> wire.INDEX_SHIFT
             self._handle_discovery(remote, np.frombuffer(body[:size], _BYTE), address)
+
+    def _consume_introduction(
+        self, remote: Remote, datagram: Payload, address: Address, now: float
+    ) -> None:
+        """Its results precede those of later datagrams, which the kernels may have accepted."""
+        with self._table.lock_records():
+            self._collect_results()
+            later_inputs, self._inputs = self._inputs, deque()
+            self._verify_remote(remote, address)
+            sizes = np.array([len(datagram)])
+            kernels.consume_datagrams(self._address, datagram, sizes, 0, now, now)
+            self._collect_results()
+        later_inputs.extendleft(reversed(self._inputs))
+        self._inputs = later_inputs
 
     def _handle_discovery(self, remote: Remote, data: Payload, address: Address) -> None:
         """Its key is not bound to this incarnation, so it may be a recording of an earlier run."""
