@@ -15,7 +15,7 @@ from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.control.run_identity import HostDescription, RunIdentity
-from ltps.exchange.assignment import Delivery, Outcome, WorkerState
+from ltps.exchange.assignment import Delivery, Outcome, Rewind, WorkerState
 from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
@@ -38,6 +38,7 @@ class Placement(msgspec.Struct, frozen=True):
     """With or without work."""
     epoch: int = 0
     """Increases with every change of `routings` or `servers`."""
+    rewind: Rewind | None = None
 
     @property
     def shard_servers(self) -> list[Peer]:
@@ -271,6 +272,8 @@ class RestoreShards(Message, frozen=True):
     locations: dict[str, PartLocation]
     placements: list[PartPlacement] | None = None
     """As in the checkpoint's manifest."""
+    source_generation: int | None = None
+    """If set, the shards return to `step` of that generation, as offered, and load no part."""
 
 
 class PartLoaded(Message, frozen=True):

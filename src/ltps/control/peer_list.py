@@ -78,6 +78,7 @@ class AssignmentDecoder:
             workers=sorted(self.workers.values(), key=lambda peer: peer.index),
             initial_workers=frozenset(self.initial_workers),
             partition_sites=self.placement.partition_sites,
+            rewind=self.placement.rewind,
             unread_count=self._unread_count,
             lost_workers=self._lost_workers,
             substitutes=self._substitutes,

@@ -8,6 +8,14 @@ from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Peer, PeerId
 
 
+class Rewind(msgspec.Struct, frozen=True):
+    """How a generation continues an earlier one without a checkpoint."""
+
+    source_generation: int
+    record_servers: dict[int, Peer]
+    """By index of a successor in a sequential job: where its record of the first step is."""
+
+
 class Assignment(msgspec.Struct, frozen=True):
     """The placement and the workers of a generation. Both can change while it runs."""
 
@@ -32,6 +40,7 @@ class Assignment(msgspec.Struct, frozen=True):
     """
     substitutes: dict[str, int] = {}
     """By worker name: the partitions in `unread_count` that have a reader in its steps."""
+    rewind: Rewind | None = None
 
     @property
     def shard_servers(self) -> list[Peer]:

@@ -100,6 +100,12 @@ class GenerationStarted(Event, tag="generation_started"):
     shard_servers: list[int]
     mtu: int | None = None
     """The size of a full chunk's IP packet."""
+    is_rewind: bool = False
+    """If set, the shards have returned to `first_step` of `restored_generation` from memory."""
+    successors: tuple[int, ...] = ()
+    """Of a rewind: the workers that compute again from `first_step`. The others only resend."""
+    rollback_cause: str | None = None
+    """Why a failure has needed a checkpoint instead of a rewind."""
 
 
 class ShardRestored(Event, tag="shard_restored"):

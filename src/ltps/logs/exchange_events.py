@@ -217,6 +217,8 @@ class WorkerStep(Event, tag="worker_step"):
     loading_ms: float = 0.0
     """The part of `script_ms` in which the script waited for its data source."""
     phases: WorkerPhases | None = None
+    is_resent: bool = False
+    """Whether the script had computed the gradient before this generation, a rewind, began."""
 
 
 class GradientForwarded(Event, tag="gradient_forwarded"):

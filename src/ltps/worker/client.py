@@ -281,6 +281,11 @@ class WorkerClient:
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))
 
+    def submit_record(self, record: WorkerState | str) -> None:
+        """Provide the state from which a successor can compute `record.step`, or why none can."""
+        if self._control:
+            self._loop.call_soon(lambda _: self._node.submit_record(record))
+
     def offer_state(
         self, generation: int, step: int, encode: Callable[[], WorkerState] | None
     ) -> None:

@@ -32,6 +32,7 @@ from ltps.tensors.model import ModelSpec
 from ltps.worker.initial_value_source import InitialValueSource
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
+from ltps.worker.step_records import StepRecords
 
 SECOND_TRAINER_MESSAGE = (
     "a job has one Trainer; train all phases in its `with` block, or start another job from this "
@@ -100,6 +101,7 @@ class WorkerControl(ScriptSession):
         self._final_request: tuple[BuffersRequested, float] | None = None
         """A request that the server of shard 0 has yet to answer, and its time."""
         self._has_finished = False
+        self.records = StepRecords(context.network)
         self._deferred_outcome: tuple[Outcome, float] | None = None
         """An outcome, and the time at which it takes effect at the latest."""
 
@@ -244,6 +246,8 @@ class WorkerControl(ScriptSession):
 
     def poll(self, now: float) -> float:
         timer = super().poll(now)
+        if self.assignment and self.identity and not self._is_unconfirmed():
+            self.records.send_records(self.assignment, self.identity)
         timeout_s = self._context.config.cluster.stall_timeout_s
         if self._final_request and self._clock.now - self._final_request[1] > timeout_s:
             self._end_final_request(None)  # No recovery replaces a server of a finished job.

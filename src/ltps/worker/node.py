@@ -425,6 +425,10 @@ class WorkerNode:
         if self._get_caller_data_plane():
             self.control.submit_state(state)
 
+    def submit_record(self, record: WorkerState | str) -> None:
+        if self._get_caller_data_plane():
+            self.control.records.add_record(record)
+
     def finish(
         self,
         state: WorkerState,

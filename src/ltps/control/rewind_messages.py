@@ -1,0 +1,57 @@
+"""The messages of a recovery without a rollback; see coordinator/rewind.py."""
+
+import msgspec
+
+from ltps.exchange.assignment import WorkerState
+from ltps.link.interfaces import Message
+
+MAX_REWIND_STEP_COUNT = 256
+"""No process keeps more steps for a rewind. Each kind of data also has a limit in bytes."""
+
+
+class StepRecorded(Message, frozen=True):
+    """From a worker of a sequential job to a server of another host, which keeps it.
+
+    It replaces an earlier record of the same worker index and step.
+    """
+
+    generation: int
+    index: int
+    state: WorkerState
+
+
+class RewindQueried(Message, frozen=True):
+    """To servers and workers, with the request for the grant of `generation`.
+
+    A receiver keeps what it offers until a generation starts.
+    """
+
+    generation: int
+
+
+class ShardsOffered(Message, frozen=True):
+    """The versions of `source_generation` to which a server can return without a checkpoint."""
+
+    generation: int
+    source_generation: int
+    owned_steps: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    """By shard."""
+    standby_steps: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    """By shard of another server."""
+    record_steps: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    """By worker index."""
+
+
+class GradientsOffered(Message, frozen=True):
+    """A worker's script can continue if the shards return to one of the given versions."""
+
+    generation: int
+    source_generation: int
+    """0 if its script has yet to begin a step, so that it can succeed a lost worker."""
+    first_step: int = 0
+    last_step: int | None = None
+    """None if the worker has no further step."""
+    first_repeatable_step: int = 0
+    """Another worker's successor cannot repeat an earlier iteration, as for a call in it."""
+    record_problem: str | None = None
+    """Why the script makes no records."""
