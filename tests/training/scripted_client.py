@@ -141,7 +141,7 @@ class ScriptedClient:
     def is_step_interrupted(self):
         return False
 
-    def push_rows(self, tables, hyperparameters, is_flush):
+    def push_rows(self, tables, hyperparameters, is_flush, norm_limit):
         return True
 
     def push_gradient(self, gradient, hyperparameters, **_):

@@ -90,7 +90,7 @@ class SgdClient(ScriptedClient):
     def is_step_interrupted(self):
         return self._step == self.interrupted_step
 
-    def push_rows(self, tables, hyperparameters, is_flush):
+    def push_rows(self, tables, hyperparameters, is_flush, norm_limit):
         return not self._is_pending.any()
 
     def push_dense_views(self, views):

@@ -56,11 +56,12 @@ class RecordingClient(ScriptedClient):
     def is_step_interrupted(self):
         return False
 
-    def push_rows(self, tables, hyperparameters, is_flush):
+    def push_rows(self, tables, hyperparameters, is_flush, norm_limit):
         assert not self._rows
         if not all(np.isfinite(values).all() for _, values in tables.values()):
             return False
         self._rows, self._missing_names = copy.deepcopy(tables), self._list_missing_gradients()
+        self._norm_limit = norm_limit
         return True
 
     def push_dense_views(self, views):
@@ -72,6 +73,7 @@ class RecordingClient(ScriptedClient):
 
     def push_gradient(self, gradient, hyperparameters, **options):
         assert not self._rows.keys() & gradient.tables.keys()
+        assert not self._rows or self._norm_limit == options["norm_limit"]
         whole = dataclasses.replace(gradient, dense_views=gradient.dense_views + self._views)
         ids, values = map(np.concatenate, zip(*whole.iterate_dense_parts(), strict=True))
         parts = {**self._rows, **gradient.tables, 0: (np.sort(ids), values[ids.argsort()])}
@@ -399,8 +401,20 @@ def test_script_code_sees_the_ordinary_order(kind, obstacle):
 
 @pytest.mark.parametrize("script", ["clipped", "clipped_earlier"])
 @ignore_costs()
-def test_clipped_rows_wait_for_the_whole_gradient(script):
-    assert not any(check_equality(["linear"], SCRIPTS[script]).late_names)
+def test_clipped_rows_precede_the_weight_gradients(script):
+    assert all(check_equality(["linear"], SCRIPTS[script]).late_names)
+
+
+@ignore_costs()
+def test_backward_pass_after_clipping_is_refused_before_any_row_is_sent(monkeypatch):
+    def clip_between_passes(script, ids):
+        script.model(ids[:2]).backward()
+        script.trainer.clip_gradient_norm(0.5)
+        script.minimize_loss(script.model(ids[2:]))
+
+    monkeypatch.setattr(RecordingClient, "push_rows", lambda *_: pytest.fail("rows were sent"))
+    with pytest.raises(RuntimeError, match="changed after the step was clipped"):
+        train_model(Trainer.minimize_loss, ["linear"], clip_between_passes)
 
 
 @ignore_costs()

@@ -91,6 +91,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
 
     closed_steps: StepSet = field(default_factory=StepSet)
     delayed_steps: StepSet = field(default_factory=StepSet)
+    incomplete_steps: StepSet = field(default_factory=StepSet)
+    """Those that an aggregator or a shard closed without a sender."""
     deadline_misses: StepSet = field(default_factory=StepSet)
     unhealthy_worker_step_count: int = 0
     """Steps omitted from `step_times`: the worker computed or was paused beyond the deadline."""
@@ -412,6 +414,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             for group in event.messages:
                 self.relayed_ranges.update(group.senders)
             return
+        if any(site.absent_senders for site in event.sites):
+            self.incomplete_steps.add(event.generation, event.step)
         self.refused_chunk_count += event.refused_chunk_count * (not event.is_copy)
         for site in event.sites:
             if event.is_copy or (site.local and not site.transmitted):

@@ -106,6 +106,11 @@ def build_verdict(
             headline += f"; the model is the best checkpoint, step {summary.model_step}"
     if skipped_count := count_skipped_batches(summary):
         headline += f"; batches skipped: {skipped_count}"
+    if summary.get_setting("sync", "omit_late_workers") and summary.incomplete_steps.count:
+        headline += (
+            f"; {summary.incomplete_steps.count} steps omitted late workers, so promise 6 does not "
+            "cover the model (sync.omit_late_workers = true)"
+        )
     if state == "running" and (wait_reason := summary.describe_wait()):
         problems.insert(0, wait_reason)
     if verification and verification.exit_code == VerificationExitCode.INSUFFICIENT_LOGS:

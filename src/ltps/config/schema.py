@@ -117,6 +117,12 @@ class SyncSection(Section):
     loss_limit: float = Field(default=0.125, ge=0, le=1)
     prefetch_depth: int = Field(default=2, ge=0, le=4)
     aggregation: bool = True
+    omit_late_workers: bool | None = None
+    """None omits them only with optimizers that lack a moving average, and without clipping. True
+    does so with all, which shortened simulated steps with random delays by 10-14%. It is off
+    because that breaks promise 6: of 21 models it harmed 9 to 16, all but one with momentum or Adam
+    on rows or heads that few workers train. Turn it on for a ranker or an MLP whose steps wait for
+    varying workers, after comparing the model in both modes. See journal/omit-late-workers.md."""
 
 
 class TransportSection(Section):

@@ -140,6 +140,7 @@ class _DryRunClient(WorkerClient):
         tables: dict[str, tuple[Ids, Values]],
         hyperparameters: Hyperparameters,
         is_flush: bool,
+        norm_limit: tuple[float, float] | None = None,
     ) -> bool:
         self._rows |= {self._layout.table_segments[name]: ids for name, (ids, _) in tables.items()}
         return True

@@ -273,8 +273,9 @@ class Trainer:
         """
         self._check_rows_unsent()
         if not self.is_skipping:
-            is_clipped = max_norm is not None or self._steps.norm_limit is not None
-            self._splitter.run_backward(loss, self._push_rows, self._steps.push_tiles, is_clipped)
+            monitor, push_rows = self._gradient_monitor, lambda: self._push_rows(max_norm)
+            was_clipped = bool(monitor.clipped) or monitor.clipped_ids is not None
+            self._splitter.run_backward(loss, push_rows, self._steps.push_tiles, was_clipped)
         else:
             loss.backward()
         if max_norm is not None:
@@ -290,8 +291,10 @@ class Trainer:
         self._check_rows_unsent()
         self._finish_step(loss)
 
-    def _push_rows(self) -> None:
+    def _push_rows(self, max_norm: float | None) -> None:
         self._audit.check_registration()
+        if max_norm is not None:
+            self._set_norm_limit(max_norm, 2.0)
         self._steps.push_rows()
 
     def _reset_checks(self) -> None:

@@ -138,7 +138,7 @@ class WorkerSteps:
                 self.store_renormalized_rows(is_gradient_final=True)
                 tables = self._replica.collect_row_gradients()
                 hyperparameters = self._schedule.get_hyperparameters()
-                if self._client.push_rows(tables, hyperparameters, is_flush):
+                if self._client.push_rows(tables, hyperparameters, is_flush, self.norm_limit):
                     self._replica.has_pushed_rows = True
                     self._replica.pushed_tables.update(tables)
 

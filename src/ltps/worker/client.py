@@ -225,15 +225,19 @@ class WorkerClient:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
+        norm_limit: tuple[float, float] | None = None,
     ) -> bool:
         """Send the final gradients of `tables`, which the step's `push_gradient` then omits.
 
         Call this at most once per step. Return False, and send nothing, if one is not finite.
         `is_flush` is true if that `push_gradient` has `is_flush` or `awaits_all_workers`.
+        Both calls have the same `norm_limit`.
         """
         self._continue_unwinding()
         if is_finite := are_finite(values for _, values in tables.values()):
-            self._loop.call_soon(lambda _: self._node.push_rows(tables, hyperparameters, is_flush))
+            self._loop.call_soon(
+                lambda _: self._node.push_rows(tables, hyperparameters, is_flush, norm_limit)
+            )
         return is_finite
 
     @script_clock.exclude_time()

@@ -326,12 +326,18 @@ class WorkerNode:
         self.control.needs_shards = False
 
     def push_rows(
-        self, tables: TableGradients, hyperparameters: Hyperparameters, is_flush: bool
+        self,
+        tables: TableGradients,
+        hyperparameters: Hyperparameters,
+        is_flush: bool,
+        norm_limit: tuple[float, float] | None = None,
     ) -> None:
         """`tables` are finite."""
         if plane := self._get_caller_data_plane():
             plane.idle_step_count = self.control.idle_step_count
-            plane.push_rows(tables, hyperparameters, is_flush or self._is_flushed(plane))
+            plane.push_rows(
+                tables, hyperparameters, is_flush or self._is_flushed(plane), norm_limit
+            )
 
     def push_dense_views(self, views: DenseViews) -> None:
         """`views` are finite, and follow `push_rows`."""

@@ -24,6 +24,7 @@ class SyncSettings(msgspec.Struct):
     loss_limit: float
     step_deadline_ms: float | None = None
     prefetch_depth: int = 1
+    omit_late_workers: bool | None = None
 
 
 class ClusterSettings(msgspec.Struct):

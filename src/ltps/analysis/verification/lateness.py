@@ -43,7 +43,9 @@ class LatenessAudit:
             return
         self._count_absences(event)
         sync = self._history.get_settings(event.generation).sync
-        has_budget = sync.staleness_bound >= MIN_STALENESS_BOUND
+        has_budget = (
+            sync.staleness_bound >= MIN_STALENESS_BOUND and sync.omit_late_workers is not False
+        )
         refill = min(BUDGET_FRACTION, sync.loss_limit) if has_budget else 0.0
         capacity = WINDOW_STEP_COUNT * refill
         # A server has one aggregator, whose label follows its shards.

@@ -19,15 +19,23 @@ _QUORUM_OPTIMIZERS = ("sgd", "adagrad", "rowwise_adagrad")
 """Those without a moving average of gradients, unless the option `momentum` is set."""
 
 
-def can_omit_workers(model: ModelSpec, hyperparameters: Hyperparameters) -> bool:
-    """Return whether a gradient may join a later step, given the current `hyperparameters`.
+def can_omit_workers(
+    model: ModelSpec,
+    hyperparameters: Hyperparameters,
+    setting: bool | None = None,
+    is_clipped: bool = False,
+) -> bool:
+    """Return whether a gradient may join a later step. `setting` is `sync.omit_late_workers`.
 
     A moving average amplifies the delay of a parameter's only writer, and no worker can tell from
-    its own gradients whether there is one (journal/bugs/omitted-workers.md).
+    its own gradients whether there is one (journal/bugs/omitted-workers.md). A clipped step's scale
+    depends on every worker's gradient.
     """
-    return all(
+    if setting is not None:
+        return setting
+    return not is_clipped and all(
         group.optimizer in _QUORUM_OPTIMIZERS and not options.get("momentum")
-        for group, options in zip(model.groups, hyperparameters, strict=True)
+        for group, options in zip(model.groups, hyperparameters, strict=bool(hyperparameters))
     )
 
 

@@ -76,6 +76,10 @@ class ClippingHistory(msgspec.Struct):
         self.norm_limits = [norm_limit, *self.norm_limits][: len(self.scales)]
         return self.compute_factors()
 
+    def get_late_scale(self, age: int, is_clipped: bool) -> float:
+        """Return the factor of a gradient from `age` steps before a step that `is_clipped`."""
+        return float(self.compute_factors()[age]) if is_clipped else self.scales[age - 1]
+
     def compute_factors(self) -> Values:
         typical_scale = statistics.median(self.scales[:TYPICAL_STEP_COUNT] or [1])
         factors = [item / typical_scale if item < typical_scale else 1 for item in self.scales]

@@ -34,7 +34,6 @@ from ltps.exchange.wire.messages import ClientState, JoinOffer
 from ltps.exchange.wire.payloads import (
     PRIVATE,
     SHARED,
-    Description,
     Header,
     PartialNorm,
     Request,
@@ -377,7 +376,7 @@ class Owner(Hop):
         for late in self._inbox.list_earlier_gatherings(gathering):
             self._add_late_parts(rows, self._take_parts(late), self.version - late.step)
         if is_tile:
-            self._add_estimate(rows, gathering, description)
+            self._add_estimate(rows, gathering)
             self._submit_rows(bucket, rows, rows.list_positions())
             return
         self.mover.planner.record_parts(parts)
@@ -399,11 +398,12 @@ class Owner(Hop):
 
     def _add_late_parts(self, rows: Rows, parts: Sequence[Part | LatePart], age: int) -> None:
         """A gradient of a clipped step stays clipped; see `ClippingHistory`."""
-        history, scale = self._clipping, 1.0
-        if self._open.norm_limit:
-            scale = float(history.compute_factors()[age])
-        elif parts and (norm_limit := history.norm_limits[age - 1]):
-            late_rows, scale = Rows(rows.plan), history.scales[age - 1]
+        if not parts:
+            return
+        history, is_clipped = self._clipping, bool(self._open.norm_limit)
+        scale = history.get_late_scale(age, is_clipped)
+        if not is_clipped and (norm_limit := history.norm_limits[age - 1]):
+            late_rows = Rows(rows.plan)
             for part in parts:
                 part.add_to(late_rows, scale)
             values = late_rows.gather_rows(late_rows.list_positions())
@@ -416,11 +416,12 @@ class Owner(Hop):
         for part in parts:
             part.add_to(rows, scale)
 
-    def _add_estimate(self, rows: Rows, gathering: Gathering, description: Description) -> None:
+    def _add_estimate(self, rows: Rows, gathering: Gathering) -> None:
         """Stand in for late workers until the next step (journal/late-estimate.md)."""
         if correction := self._corrections.pop(gathering.bucket, None):
-            rows.add_rows(*correction)
-        if not gathering.outstanding or description.norm_limit:
+            scale = self._clipping.get_late_scale(1, bool(self._open.norm_limit))
+            rows.add_rows(correction[0], np.float32(scale) * correction[1])
+        if not gathering.outstanding:
             return
         due_workers = self.roster.get_due_workers(gathering.step)
         present_count = (due_workers & gathering.get_contributors()).bit_count()

@@ -195,10 +195,14 @@ class WorkerExchange:
         return lookup
 
     def push_rows(
-        self, tables: TableGradients, hyperparameters: Hyperparameters, is_flush: bool
+        self,
+        tables: TableGradients,
+        hyperparameters: Hyperparameters,
+        is_flush: bool,
+        norm_limit: tuple[float, float] | None = None,
     ) -> None:
-        """Send all tables' finite gradients, ahead of a `push_gradient` that does not clip."""
-        self._begin_push(tables, hyperparameters, is_flush, None)
+        """Send all tables' finite gradients, ahead of a `push_gradient` with that `norm_limit`."""
+        self._begin_push(tables, hyperparameters, is_flush, norm_limit)
 
     def _has_unsplittable_rows(self, hyperparameters: Hyperparameters) -> bool:
         """Return whether a table may have private rows, although it now needs a single update."""
@@ -220,10 +224,9 @@ class WorkerExchange:
         context, layout, step = self.context, self.context.layout, self.step
         segments = sorted(layout.table_segments[name] for name in tables)
         is_flush = is_flush or step + 1 >= self._stop_step
-        # A clipped step's scale depends on every worker's gradient.
-        self._needs_complete_steps |= norm_limit is not None or self.idle_step_count > 0
-        if hyperparameters and not can_omit_workers(layout.model, hyperparameters):
-            self._needs_complete_steps = True
+        self._needs_complete_steps |= self.idle_step_count > 0 or not can_omit_workers(
+            layout.model, hyperparameters, context.config.sync.omit_late_workers, bool(norm_limit)
+        )
         description = self._description = Description(
             msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b"",
             tuple(segments),

@@ -43,13 +43,14 @@ class BackwardSplitter:
         loss: Tensor,
         push_rows: Callable[[], None],
         push_tiles: Callable[[list[WeightProduct]], None],
-        is_clipped: bool,
+        was_clipped: bool,
     ) -> None:
         """Run `loss.backward()`. If it is split, call `push_rows` between the two parts.
 
-        `push_tiles` then takes the products that it sends out of their list.
+        `push_tiles` then takes the products that it sends out of their list. `was_clipped` is true
+        if the script has clipped gradients that exist, which this pass then may not change.
         """
-        plan = self._create_plan(loss, is_clipped)
+        plan = self._create_plan(loss, was_clipped)
         self._step_obstacles = plan.obstacles
         handles = [item.node.register_prehook(item.record_gradient) for item in plan.products]
         self._next_hook_id = RemovableHandle.next_id
@@ -91,12 +92,12 @@ class BackwardSplitter:
             self._logged_step_count += event.step_count
             self._event = OverlapMeasured(0, 0, 0.0, [])
 
-    def _create_plan(self, loss: Tensor, is_clipped: bool) -> SplitPlan:
+    def _create_plan(self, loss: Tensor, was_clipped: bool) -> SplitPlan:
         version = tuple(map(int, torch.__version__.split(".")[:2]))
         if not MIN_TORCH_VERSION <= version <= MAX_TORCH_VERSION:
             return SplitPlan([f"the split is not tested with PyTorch {torch.__version__}"])
-        if is_clipped:
-            return SplitPlan(["clipping needs the whole gradient"])
+        if was_clipped:
+            return SplitPlan(["the script clips before the last backward pass"])
         if torch.is_anomaly_enabled() or torch.is_inference_mode_enabled():
             return SplitPlan(["anomaly detection or inference mode is enabled"])
         # The graph does not show an activation's hooks, but each registration takes an id.
