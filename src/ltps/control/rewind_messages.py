@@ -2,11 +2,9 @@
 
 import msgspec
 
+from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT as MAX_REWIND_STEP_COUNT
 from ltps.exchange.assignment import WorkerState
 from ltps.link.interfaces import Message
-
-MAX_REWIND_STEP_COUNT = 256
-"""No process keeps more steps for a rewind. Each kind of data also has a limit in bytes."""
 
 
 class StepRecorded(Message, frozen=True):

@@ -7,6 +7,9 @@ import msgspec
 from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Peer, PeerId
 
+MAX_REWIND_STEP_COUNT = 256
+"""No process keeps more steps for a rewind. Each kind of data also has a limit in bytes."""
+
 
 class Rewind(msgspec.Struct, frozen=True):
     """How a generation continues an earlier one without a checkpoint."""

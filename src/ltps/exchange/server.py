@@ -1,7 +1,7 @@
 """The owner and the aggregator of one server during one generation, for each of its routings."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from ltps.exchange.assignment import Assignment, Delivery
@@ -55,7 +55,9 @@ class ServerExchange:
         assignment: Assignment,
         layout: Layout,
         states: dict[int, ShardState],
+        histories: Sequence[OwnerHistory] = (),
     ) -> None:
+        """`histories` belong to `states` after a rewind."""
         self._context = Context(node_context, identity, assignment, layout)
         self.assignment = assignment
         self.states = states
@@ -76,7 +78,7 @@ class ServerExchange:
         workers = [item for item in assignment.workers if item.peer_id in self._worker_ids]
         self._add_hops(self._context.derive_context(assignment.routings[0]), workers)
         if owner := self._hops[0].owner:
-            owner.start([])
+            owner.start(list(histories))
         self.update_assignment(assignment)
 
     @property
@@ -250,7 +252,7 @@ class ServerExchange:
         """Return False if the shard is elsewhere, or between two routings."""
         if (owner := self._get_owner(shard)) is None or owner.has_ended:
             return False
-        self.states[shard].renormalize_rows(segment, ids)
+        owner.renormalize_rows(shard, segment, ids)
         return True
 
     def advance_to(self, step: int) -> None:

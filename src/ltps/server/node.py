@@ -9,6 +9,7 @@ import numpy as np
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.exit_messages import WorkerExited
+from ltps.control.rewind_messages import RewindQueried, StepRecorded
 from ltps.control.script_messages import (
     FinalBuffersProvided,
     FinalBuffersRequested,
@@ -32,15 +33,17 @@ from ltps.link.interfaces import (
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.handover import HandoverService
 from ltps.server.restore import ShardRestore
+from ltps.server.rewind import RewindError, RewindSource
 from ltps.server.shard_copy import ShardHost
 from ltps.server.store_service import StoreService
-from ltps.tensors.shard_state import ShardState
 
 _DOWNLOAD_TIMEOUT_COUNT = 5
 _REPORT_TIMEOUT_COUNT = 0.1
 """A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
 
+_GenerationMessage = DataPlaneMessage | StepRecorded | messages.WorkerStatesRequest
+"""These can precede the assignment of their generation."""
 _StatusSender = Callable[[list[messages.StoreReport]], None]
 
 
@@ -68,21 +71,24 @@ class ServerNode(SessionNode):
         self._part_creator: PartCreator | None = None
         self._fencing_generation = 0
         """The newest generation that any coordinator has named. Older ones never run again."""
-        self._early_messages: list[tuple[PeerId, DataPlaneMessage]] = []
-        self._states: dict[int, ShardState] = {}
+        self._early_messages: list[tuple[PeerId, Message]] = []
+        self._source = RewindSource()
         self._deliveries: dict[PeerId, Delivery] = {}
         self._pending_registration: tuple[float, _StatusSender] | None = None
         """Since when it waits for the stores' reports, and what sends it."""
 
     def handle_message(self, source: PeerId, message: Message, now: float) -> None:
-        if not isinstance(message, DataPlaneMessage):
+        if not isinstance(message, _GenerationMessage):
             super().handle_message(source, message, now)
             if isinstance(message, messages.AssignmentChanged):
                 early_messages, self._early_messages = self._early_messages, []
                 for early_source, early_message in early_messages:
                     self.handle_message(early_source, early_message, now)
         elif self.data_plane and message.generation == self._generation:
-            self.data_plane.handle_message(source, message, now)
+            if isinstance(message, DataPlaneMessage):
+                self.data_plane.handle_message(source, message, now)
+            elif worker := self._assignments.workers.get(source):
+                self._handle_worker_message(self.data_plane, worker, message)
         elif message.generation >= max(self._generation + 1, self._fencing_generation):
             self._early_messages.append((source, message))
 
@@ -102,7 +108,7 @@ class ServerNode(SessionNode):
             self._part_creator.create_workers_part(self._assignments.workers.values())
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
                 self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
-            for state in self._states.values():
+            for state in self._source.states.values():
                 if state.failure and messages.StopRequested not in self._persistent_messages:
                     self.request_stop(ExitCode.FAILED, state.failure)
         return min(session_timer, data_timer)
@@ -175,6 +181,9 @@ class ServerNode(SessionNode):
         match message:
             case messages.UpdateStores():
                 self._update_stores(message)
+            case RewindQueried(generation):
+                self._fence_generations_before(generation)
+                self._send_to_leader(self._source.create_offer(generation))
             case messages.RestoreShards():
                 self._start_restore(message)
             case messages.AssignmentChanged():
@@ -218,17 +227,33 @@ class ServerNode(SessionNode):
                 self._network.send_message(source, FinalBuffersProvided(buffers), Priority.BULK)
         elif isinstance(message, RenormalizationRequested):
             self._renormalize_rows(source, message)
-        elif not isinstance(message, messages.WorkerStatesRequest | messages.WorkerStateSubmitted):
+        elif not isinstance(message, messages.WorkerStateSubmitted):
             self._stores.exchange.handle_message(source, message)
-        elif self.data_plane and self._part_creator and message.generation == self._generation:
+        elif self._part_creator and message.generation == self._generation:
             table = self._part_creator.worker_states
-            if isinstance(message, messages.WorkerStateSubmitted):
-                table.add_state(message.index, message.state, message.is_final)
-            elif source in self._assignments.workers and 0 in self.data_plane.states:
-                self._network.add_peer(self._assignments.workers[source])
-                states = table.get_restored_states(message, self.data_plane.get_steps()[0])
-                reply = messages.WorkerStatesReply(self._generation, states)
-                self._network.send_message(source, reply)
+            table.add_state(message.index, message.state, message.is_final)
+
+    def _handle_worker_message(
+        self,
+        plane: ServerExchange,
+        worker: Peer,
+        message: StepRecorded | messages.WorkerStatesRequest,
+    ) -> None:
+        if isinstance(message, StepRecorded):
+            if message.index == worker.index:
+                self._source.add_record(message)
+            return
+        rewind, index = plane.assignment.rewind, message.index
+        if message.is_initial and rewind and rewind.record_servers.get(index) == self.identity:
+            states = {index: self._source.initial_records[index]}
+        elif self._part_creator and 0 in plane.states:
+            table = self._part_creator.worker_states
+            states = table.get_restored_states(message, plane.get_steps()[0])
+        else:
+            return
+        self._network.add_peer(worker)
+        reply = messages.WorkerStatesReply(self._generation, states)
+        self._network.send_message(worker.peer_id, reply)
 
     def _renormalize_rows(self, source: PeerId, request: RenormalizationRequested) -> None:
         plane, worker = self.data_plane, self._assignments.workers.get(source)
@@ -258,7 +283,9 @@ class ServerNode(SessionNode):
         if self.data_plane:
             self.data_plane.close("rollback")
         self.data_plane = self._part_creator = self._handovers = self._restore = None
-        state_bytes, self._states = sum(state.get_size() for state in self._states.values()), {}
+
+    def _free_source(self) -> None:
+        state_bytes, self._source = self._source.get_size(), RewindSource()
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
             gc.collect()
@@ -269,8 +296,19 @@ class ServerNode(SessionNode):
             error = f"generation {self._fencing_generation} is already in use"
             self._send_to_leader(messages.RestoreEnded(request.generation, error))
             return
-        self._restore = ShardRestore(self._context, self._stores, request, self._send_to_leader)
-        self._restore.load_next_part()
+        restore = ShardRestore(self._context, self._stores, request, self._send_to_leader)
+        if request.source_generation is None:
+            self._free_source()
+        else:
+            try:
+                restore.states, restore.histories = self._source.restore_shards(
+                    request.source_generation, request.step, request.shards
+                )
+            except RewindError as failure:
+                self._send_to_leader(messages.RestoreEnded(request.generation, str(failure)))
+                return
+        self._restore = restore
+        restore.load_next_part()
 
     def _change_assignment(self, change: messages.AssignmentChanged) -> None:
         previous_workers = self._assignments.workers
@@ -316,9 +354,16 @@ class ServerNode(SessionNode):
         restore.cancel()
         self._restore = None
         self._generation, self._deliveries = assignment.generation, {}
-        self._states = states = dict(sorted(restore.states.items()))
+        states = dict(sorted(restore.states.items()))
+        source, self._source = self._source, RewindSource(assignment.generation, states)
+        if source.generation == restore.request.source_generation:
+            self._source.inherit_records(source, assignment.first_step)
+        for state in states.values():
+            state.undo_log.clear()
+            for table in state.dynamic_tables.values():
+                table.start_logging(self._context.events)
         self.data_plane = ServerExchange(
-            self._context, self.identity, assignment, restore.layout, states
+            self._context, self.identity, assignment, restore.layout, states, restore.histories
         )
         worker_count = self._context.config.cluster.worker_count
         worker_states = {

@@ -26,6 +26,7 @@ from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, Pa
 from ltps.checkpoint.warm_start.plan import get_patch_name, merge_buffers
 from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.exchange.owner.history import OwnerHistory
 from ltps.link.interfaces import Message, NodeContext, T
 from ltps.logs.control_events import ShardRestored
 from ltps.server.store_service import StoreService
@@ -57,6 +58,8 @@ class ShardRestore:
         self.request = request
         self.layout = Layout.from_config(request.model, context.config)
         self.states: dict[int, ShardState] = {}
+        self.histories: list[OwnerHistory] = []
+        """The caller sets these and `states` for a rewind, which loads only the workers' part."""
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context
         self._sites = context.config.cluster.sites
@@ -66,9 +69,8 @@ class ShardRestore:
         self._download: Download | None = None
         self._fixed_row_count = 0
         self._loads: deque[_Load] = deque()
-        workers_loads = (
-            [_Load(request.locations[WORKERS_PART], None, [])] if 0 in request.shards else []
-        )
+        location = request.locations.get(WORKERS_PART) if 0 in request.shards else None
+        workers_loads = [_Load(location, None, [])] if location else []
         for load in workers_loads + self._list_shard_loads():
             self._loads.append(load)
             if patch_location := request.locations.get(get_patch_name(load.location.part)):
@@ -80,6 +82,8 @@ class ShardRestore:
         def create_load(source: int, shards: list[int]) -> _Load:
             return _Load(request.locations[get_shard_part_name(source)], source, shards)
 
+        if request.source_generation is not None:
+            return []
         if source_count is None or not request.shards:
             return [create_load(shard, [shard]) for shard in request.shards]
         if request.placements is None:
@@ -109,6 +113,9 @@ class ShardRestore:
         )
 
     def load_next_part(self) -> None:
+        if not self._loads and self.request.source_generation is not None:
+            self._report_success([])
+            return
         if not self._loads:
             self._run_in_background(self._finish_states, self._report_success)
             return

@@ -72,7 +72,7 @@ class DynamicTable:
         rows = self.rows.find_rows(ids)
         is_absent = rows == ABSENT
         stored_rows = rows[~is_absent]
-        self.rows.prepare_write(stored_rows)
+        self.rows.prepare_write(stored_rows, [LAST_STEPS])
         self.rows.columns[LAST_STEPS][stored_rows] = step
         new_indices = np.flatnonzero(is_absent)
         if not len(new_indices):

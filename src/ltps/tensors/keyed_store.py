@@ -18,7 +18,7 @@ from ltps.tensors.hashing import READ_ONLY_IDS
 from ltps.tensors.id_probe import ABSENT, find_slot, get_home_slot
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory_limit import read_memory_limit
-from ltps.tensors.row_store import NO_ROWS, RowStore
+from ltps.tensors.row_store import NO_ROWS, BeforeImage, RowStore
 
 IDS = "ids"
 LAST_STEPS = "last_steps"
@@ -102,13 +102,27 @@ class KeyedRowStore(RowStore):
     def remove_rows(self, rows: Ids) -> None:
         if not len(rows):
             return
-        self.prepare_write(rows)
+        self.prepare_write(rows, [LAST_STEPS])
         for changes in self.trackers:
             changes.removed_ids.append(self.columns[IDS][rows])
         self._update_indexes(_unindex_rows, rows)
         self.columns[LAST_STEPS][rows] = _FREE
         self._free_rows.append(rows)
         self.id_count -= len(rows)
+
+    def get_structure(self) -> dict[str, Any]:
+        names = "row_count", "id_count", "min_live_step", "scan_position"
+        attributes = {name: getattr(self, name) for name in names}
+        return super().get_structure() | {"attributes": attributes, "free": self._free_rows.copy()}
+
+    def undo_writes(self, images: list[BeforeImage], structure: dict[str, Any]) -> None:
+        super().undo_writes(images, structure)
+        vars(self).update(structure["attributes"], _free_rows=structure["free"].copy())
+        self._maps = {name: self._maps[name] for name in self.columns}
+        if any(IDS in image.columns or LAST_STEPS in image.columns for image in images):
+            self._slots[:], self._next_slots = ABSENT, None
+            rows = np.flatnonzero(self.columns[LAST_STEPS][: self.row_count] != _FREE)
+            _index_rows(self._slots, self.columns[IDS], rows)
 
     def _find_rows(self, ids: Ids, min_step: int) -> Ids:
         return _find_rows(self._slots, self.columns[IDS], self.columns[LAST_STEPS], min_step, ids)
@@ -201,7 +215,7 @@ class KeyedRowStore(RowStore):
         self._cleared_slot_count = self._indexed_row_count = 0
 
     def __getstate__(self) -> dict[str, Any]:
-        omitted = ("_maps", "_resize_lock", "snapshots", "trackers")
+        omitted = ("_maps", "_resize_lock", "snapshots", "trackers", "before_images")
         state = {name: value for name, value in vars(self).items() if name not in omitted}
         columns = {name: column[: self.row_count].copy() for name, column in self.columns.items()}
         return state | {"columns": columns}

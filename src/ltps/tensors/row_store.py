@@ -1,8 +1,9 @@
-"""Rows stored as named columns, with copy-on-write snapshots and change tracking."""
+"""Rows stored as named columns, with copy-on-write snapshots, change tracking and undo."""
 
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -10,6 +11,15 @@ from numpy.typing import DTypeLike
 from ltps.tensors.layout import Ids
 
 NO_ROWS: Ids = np.empty(0, np.int64)
+
+
+class BeforeImage(NamedTuple):
+    rows: Ids
+    columns: dict[str, np.ndarray]
+
+    @property
+    def size(self) -> int:
+        return self.rows.nbytes + sum(values.nbytes for values in self.columns.values())
 
 
 class RowStore:
@@ -20,6 +30,8 @@ class RowStore:
         self.columns: dict[str, np.ndarray] = {}
         self.snapshots: weakref.WeakSet[StoreSnapshot] = weakref.WeakSet()
         self.trackers: weakref.WeakSet[StoreChanges] = weakref.WeakSet()
+        self.before_images: list[BeforeImage] | None = None
+        """If set, each write appends one."""
         self._resize_lock = threading.Lock()
 
     def add_column(self, name: str, row_shape: tuple[int, ...], dtype: DTypeLike) -> None:
@@ -30,13 +42,33 @@ class RowStore:
     def get_row_size(self) -> int:
         return sum(column[:1].nbytes for column in self.columns.values())
 
-    def prepare_write(self, rows: Ids) -> None:
-        """Announce a change of `rows` (unique), an array that the caller must not modify later."""
+    def prepare_write(self, rows: Ids, names: Iterable[str] | None = None) -> None:
+        """Announce a change of `rows` (unique), an array that the caller must not modify later.
+
+        `names` are the columns that change; all by default.
+        """
+        if self.before_images is not None and len(rows):
+            columns = {name: self.columns[name].take(rows, 0) for name in names or self.columns}
+            self.before_images.append(BeforeImage(rows, columns))
         if self.snapshots or self.trackers:
             for snapshot in self.snapshots:
                 snapshot.preserve_rows(rows)
             for changes in self.trackers:
                 changes.add_rows(rows, self.row_count)
+
+    def get_structure(self) -> dict[str, Any]:
+        """Return what `undo_writes` needs besides the before-images."""
+        return {"column_count": len(self.columns)}
+
+    def undo_writes(self, images: list[BeforeImage], structure: dict[str, Any]) -> None:
+        """Return to the time of `structure`. `images` are of all later writes, newest first."""
+        self.before_images = None
+        for rows, columns in images:
+            self.prepare_write(rows)
+            for name, values in columns.items():
+                self.columns[name][rows] = values
+        if not self.snapshots:  # Otherwise later columns stay, with zeros, which means the same.
+            self.columns = dict(list(self.columns.items())[: structure["column_count"]])
 
     def copy_rows(self, name: str, rows: Ids) -> np.ndarray:
         """Return the current `rows` of a column. Thread-safe."""

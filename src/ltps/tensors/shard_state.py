@@ -8,13 +8,14 @@ from ltps.logs.base import EventSink
 from ltps.tensors import optimizers
 from ltps.tensors.dynamic_table import DynamicTable
 from ltps.tensors.id_probe import ABSENT
-from ltps.tensors.keyed_store import IDS, KeyedRowStore
+from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, OptimizerKind, ParameterSpec
 from ltps.tensors.optimizer_kernels import mark_large_rows
 from ltps.tensors.row_kernels import generate_dynamic_rows, read_dynamic_rows
 from ltps.tensors.row_store import RowStore
 from ltps.tensors.shard_snapshot import ShardChanges, ShardSnapshot
+from ltps.tensors.undo_log import UndoLog
 
 PARAMETERS = "parameters"
 UPDATE_COUNTS = "update_counts"
@@ -61,8 +62,6 @@ class ShardState:
             for segment, store in zip(layout.segments, self._segment_stores, strict=True)
         ]
         """By local row; empty for a table with a KeyedRowStore."""
-        self.slots: list[list[Values]] = [[] for _ in layout.segments]
-        """Optimizer state by local row (`optimizers.get_slot_count`), or none likewise."""
         self.update_counts: list[Ids] = [np.zeros(1, np.int64) for _ in layout.segments]
         """PyTorch's `state["step"]`: one per dense row, and one for a whole table."""
         dense_store = self._segment_stores[DENSE_SEGMENT]
@@ -75,6 +74,17 @@ class ShardState:
         for parameter in layout.model.parameters:
             if parameter.group_index is not None:
                 self._add_to_group(parameter, parameter.group_index)
+        self.undo_log = UndoLog(self)
+
+    @property
+    def slots(self) -> list[list[Values]]:
+        """Optimizer state by local row (`optimizers.get_slot_count`), like `parameters`."""
+        return [
+            []
+            if isinstance(store, KeyedRowStore)
+            else [store.columns[name] for name in SLOT_NAMES if name in store.columns]
+            for store in self._segment_stores
+        ]
 
     @property
     def failure(self) -> str | None:
@@ -186,8 +196,6 @@ class ShardState:
             if any(groups[i].optimizer == "rowwise_adagrad" for i, _ in self.group_rows[segment]):
                 width = 1
             store.add_column(name, (width,), np.float32)
-            if not isinstance(store, KeyedRowStore):
-                self.slots[segment].append(store.columns[name])
 
     def reset_slots(self, segment: int, rows: Ids) -> None:
         """Give the new `rows` of a KeyedRowStore their initial optimizer state."""
@@ -237,7 +245,10 @@ class ShardState:
             rows, gradient = rows[order], gradient[order]
         elif table and any(hyperparameters[index].get("momentum") for index, _ in groups):
             rows, gradient = self._add_moving_rows(segment, rows, gradient)
-        store.prepare_write(rows)
+        for group_index, _ in groups:
+            kind = self.layout.model.groups[group_index].optimizer
+            self._allocate_group_slots(segment, kind, hyperparameters[group_index])
+        store.prepare_write(rows, store.columns.keys() - (IDS, LAST_STEPS))
         if table and table.norm_limit:
             optimizers.renormalize_rows(
                 store.columns[PARAMETERS], looked_up_rows, *table.norm_limit
@@ -245,7 +256,6 @@ class ShardState:
         for group_index, group_rows in groups:
             kind = self.layout.model.groups[group_index].optimizer
             options = hyperparameters[group_index]
-            self._allocate_group_slots(segment, kind, options)
             bounds = (
                 rows.searchsorted((group_rows.start, group_rows.stop)) if needs_bounds else (None,)
             )

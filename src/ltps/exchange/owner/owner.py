@@ -4,6 +4,7 @@ Steps are applied in order. A gradient that missed its bucket joins the same til
 rows, of the next step that closes, and no step passes the staleness bound without it.
 """
 
+import copy
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -11,6 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
+from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.exchange.client.upstream import create_tile_plan
 from ltps.exchange.context import Context
 from ltps.exchange.homes.messages import LateRowsForwarded, StepRequested
@@ -140,7 +142,7 @@ class Owner(Hop):
         for history in histories:
             if history.hyperparameters:
                 self._set_hyperparameters(history.hyperparameters)
-            self._clipping, self._averaged_norm = history.clipping, history.averaged_norm
+            self._clipping, self._averaged_norm = copy.copy(history.clipping), history.averaged_norm
             for index, step in history.absent_steps.items():
                 self.roster.absent_steps[index] = max(self.roster.absent_steps.get(index, 0), step)
         self.roster.offers.clear()
@@ -150,6 +152,7 @@ class Owner(Hop):
             self.mover.planner.announce_homes(self.version)
         for bucket in self._tile_plans:
             self._publish_tile(bucket, is_exact=True)
+        self._add_savepoint()
         self._serve_snapshot_request()
 
     def hold_steps(self, lead_s: float) -> int:
@@ -177,10 +180,25 @@ class Owner(Hop):
         return self.version >= self._context.stop_step
 
     def get_history(self) -> OwnerHistory:
-        absent_steps = self.roster.compute_absent_steps(self.version)
+        return self._create_history(self.roster.compute_absent_steps(self.version))
+
+    def _create_history(self, absent_steps: dict[int, int]) -> OwnerHistory:
         return OwnerHistory(
-            self._hyperparameters, self._clipping, self._averaged_norm, absent_steps
+            self._hyperparameters, copy.copy(self._clipping), self._averaged_norm, absent_steps
         )
+
+    def _add_savepoint(self) -> None:
+        history = None if self.lacks_batches else self._create_history({})
+        for state in self._states.values():
+            state.undo_log.add_savepoint(self.version, history, MAX_REWIND_STEP_COUNT)
+
+    def renormalize_rows(self, shard: int, segment: int, ids: Ids) -> None:
+        """No worker repeats this after a rewind, so no earlier savepoint stays valid."""
+        self._states[shard].renormalize_rows(segment, ids)
+        for state in self._states.values():
+            state.undo_log.clear()
+        if self.published_version == self.version:
+            self._add_savepoint()
 
     def _set_hyperparameters(self, data: bytes) -> None:
         self._hyperparameters = data
@@ -508,6 +526,7 @@ class Owner(Hop):
         self._remove_settled_steps()
         self._prune_plans(self.version)
         self._inbox.changed |= dict.fromkeys(self._open.inbox.gatherings.values())
+        self._add_savepoint()
         self._serve_snapshot_request()
 
     def _remove_settled_steps(self) -> None:
