@@ -45,6 +45,8 @@ class ScriptedClient:
         self.restrict_data_scope = self.prefetch_rows = self.release_shards = lambda *_: None
         self.steps = {}
         """The `next_record` of each step that no rollback has undone."""
+        self.records = {}
+        """By step: the state for a successor. The key None has why there is none."""
         self.next_record = self.averaged_norm = None
         self.saved_state = self._newest_state = saved_state
         needs_full_replay.value = False
@@ -153,6 +155,9 @@ class ScriptedClient:
         self._newest_state = state
         if self._start.needs_state:
             self.saved_state = state
+
+    def submit_record(self, record):
+        self.records[getattr(record, "step", None)] = record
 
     def offer_state(self, generation, step, encode):
         self._encode_offer = encode

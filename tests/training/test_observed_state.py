@@ -2,6 +2,7 @@
 
 import pytest
 
+from ltps.torch.restore.step_recorder import RecordError
 from ltps.torch.worker_steps import WorkerSteps
 from tests.support.scripts import (
     SINGLE_WORKER,
@@ -281,7 +282,7 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
         train_batch(batch, total, logits[0])
         total += batch.item()
         if batch == 99:
-            table = torch.zeros(100_000)
+            table = torch.zeros(2_000_000)
 """
 
 
@@ -298,8 +299,8 @@ def test_successor_continues_from_a_record(tmp_path, monkeypatch):
     monkeypatch.setattr(WorkerSteps, "open_step", record_step)
     assert train_script(tmp_path, RECORDED_LOOP, {6: "kill"}) == expected
     assert min(step for generation, step in records if generation > 1) == 5
-    train_script(tmp_path, RECORDED_LOOP.replace("batch == 99", "trainer.step_index == 5"), {})
-    assert records[1, 8] is None
+    with pytest.raises(RecordError, match="cannot hold the script's table"):
+        train_script(tmp_path, RECORDED_LOOP.replace("batch == 99", "trainer.step_index == 5"), {})
 
 
 EQUAL_VALUES = [

@@ -22,6 +22,7 @@ from ltps.torch.model.schedule import Schedule
 from ltps.torch.restore.local_state import LocalState
 from ltps.torch.restore.loop_state import LoopState
 from ltps.torch.restore.random_state import GeneratorSet, States
+from ltps.torch.restore.step_recorder import StepRecorder
 from ltps.worker.client import JobEndedError, WorkerClient
 from ltps.worker.node import StepStart
 
@@ -51,6 +52,7 @@ class WorkerSteps:
         self.norm_limit: tuple[float, float] | None = None
         """The `max_norm` and `norm_type` with which the shards clip the open step."""
         self.norm_results = NormResults()
+        self.recorder = StepRecorder(client.submit_record)
         self._client = client
         self._local_state = local_state
         self._replica = replica
@@ -223,6 +225,8 @@ class WorkerSteps:
             self._schedule.seek_step(start.step)
             if encode and start.needs_state:
                 self._pending_states.append(state.advance_snapshot(encode)())
+            if encode:
+                self._record_step(start, state.advance_snapshot(encode))
 
     def end_repetition(self, loss: object = None) -> None:
         """Let the rest of a repeated iteration take effect, from its `trainer.step()` on."""
@@ -298,13 +302,18 @@ class WorkerSteps:
         self._schedule.seek_step(start.step)
         self._prefetcher.request_rows(source, start.step)
         self.offer_state(is_thorough=start.needs_state)
+        earlier = self._offered_state if self._must_repeat_lookups() else None
+        encode = earlier and self.state.advance_snapshot(earlier)
         if start.needs_state:
-            earlier = self._offered_state if self._must_repeat_lookups() else None
-            encode = self.state.advance_snapshot(earlier) if earlier else self.state.take_snapshot()
-            self._pending_states.append(encode())
+            self._pending_states.append((encode or self.state.take_snapshot())())
             self._schedule.save_snapshot()
+        self._record_step(start, encode or self.state.encode_record)
         self.is_step_open, self.data_end, self._may_repeat_last_step = True, None, False
         self._step_random_states = {} if self.is_sequential else GeneratorSet().get_states()
+
+    def _record_step(self, start: StepStart, encode: Callable[[], WorkerState]) -> None:
+        if self.is_sequential:
+            self.recorder.record_step(start.step, encode, start.needs_state or start.is_restore)
 
     def offer_state(self, is_mid_iteration: bool = False, is_thorough: bool = False) -> None:
         state = self.state

@@ -24,6 +24,8 @@ from ltps.torch.restore.object_graph import (
 from ltps.torch.restore.object_kinds import Kind, get_address, get_name, is_atom, read_bytes
 
 _ENTRY_BYTES = 160
+_MAX_LOCAL_TENSOR_BYTES = 1024
+"""A step's record omits a larger temporary that only the variables of a loop's body refer to."""
 
 
 class Entry(NamedTuple):
@@ -66,7 +68,7 @@ class GraphEncoder:
         self.unsaved_paths: set[str] = set()
         """Of the objects, other than temporaries, that a restore must find as they were."""
         self._graph, self._free_bytes = graph, byte_count
-        self._arrays: dict[int, tuple[bool, str, ArrayContent]] = {}
+        self._arrays: dict[int, tuple[bool, Node, ArrayContent]] = {}
 
     def encode_snapshot(self, snapshot: Snapshot) -> dict[str, Any]:
         self._snapshot, self._queue, self._keys = snapshot, deque[Node](), set[int]()
@@ -95,31 +97,51 @@ class GraphEncoder:
             "clock_readings": self._clock_readings,
         }
 
-    def select_arrays(self, temporary_byte_count: int) -> dict[int, bytes]:
-        """Return the values of the encoded arrays that fit: the smallest, and temporaries last."""
+    def select_arrays(self, temporary_byte_count: int, is_record: bool) -> dict[int, bytes]:
+        """Return the values of the encoded arrays that fit: the smallest, and temporaries last.
+
+        Of what a checkpoint has, a record omits only tensors, whose first use a restore detects.
+        """
         selected, byte_count = {}, self._free_bytes
-        for key, (is_temporary, path, content) in sorted(
+        carried_keys = self._find_carried_keys() if is_record else set()
+        for key, (is_temporary, node, content) in sorted(
             self._arrays.items(), key=lambda item: (item[1][0], item[1][2].array.nbytes)
         ):
             size, data = content.array.nbytes, content.data
             byte_count = min(byte_count, temporary_byte_count) if is_temporary else byte_count
+            if is_record and is_temporary and type(node.value) is Tensor:
+                is_local = size > _MAX_LOCAL_TENSOR_BYTES and id(node) not in carried_keys
+                if is_local or size > byte_count // 2:
+                    continue
             if size <= byte_count and data is None:
                 data = read_bytes(content.array)
                 data = data if read_bytes(content.array, SAMPLE_SIZE) == content.sample else None
             if size <= byte_count and data is not None:
                 selected[key], byte_count = data, byte_count - size
-            elif not is_temporary:
-                self.unsaved_paths.add(path)
+            elif not is_temporary or (is_record and byte_count < size <= temporary_byte_count):
+                self.unsaved_paths.add(node.path)
         return selected
+
+    def _find_carried_keys(self) -> set[int]:
+        """Return those of the entries that the variables and objects of the first loop refer to."""
+        nodes = [*self._snapshot.frames, *_copy_set(self._graph.changed_nodes)]
+        keys = set(map(id, nodes))
+        for node in nodes:
+            content = node.get_content(self._snapshot.version)
+            if node.kind is Kind.SCOPE:
+                content = [item for key, item in (content or {}).items() if key in node.initial]
+            for member in _list_member_nodes(content):
+                if not (member.is_initial or id(member) in keys):
+                    keys.add(id(member))
+                    nodes.append(member)
+        return keys
 
     def _find_reachable_nodes(self) -> set[Node]:
         nodes = [*self._snapshot.frames, *self._graph.scopes.values()]
         reachable = set(nodes)
         for node in nodes:
-            content = node.get_content(self._snapshot.version)
-            members = [*content, *content.values()] if isinstance(content, dict) else content
-            for member in members if isinstance(members, list | ArrayContent) else ():
-                if type(member) is Node and member not in reachable:
+            for member in _list_member_nodes(node.get_content(self._snapshot.version)):
+                if member not in reachable:
                     reachable.add(member)
                     nodes.append(member)
         return reachable
@@ -208,7 +230,7 @@ class GraphEncoder:
     def _encode_array(self, node: Node, content: ArrayContent, is_temporary: bool) -> Any:
         array, crc, value = content.array, 0, node.value
         if not content.is_managed:
-            self._arrays[id(content)] = is_temporary and not node.is_changed, node.path, content
+            self._arrays[id(content)] = is_temporary and not node.is_changed, node, content
             is_sampled = node.is_changed and len(content.sample) < array.nbytes
             crc = zlib.crc32(content.sample)
             if is_sampled:
@@ -246,6 +268,12 @@ class GraphEncoder:
                 view = [id(owner)], address - start, tuple(array.shape), strides
                 self._entries[id(node)] = entry._replace(kind=Kind.VIEW.value, content=view)
                 self._arrays.pop(SavedArray(*entry.content).data_key, None)
+
+
+def _list_member_nodes(content: Any) -> list[Node]:
+    members = [*content, *content.values()] if isinstance(content, dict) else content
+    is_container = isinstance(members, list | ArrayContent)
+    return [item for item in members if type(item) is Node] if is_container else []
 
 
 def _count_bytes(value: Any) -> int:

@@ -25,6 +25,7 @@ from ltps.torch.restore.object_kinds import ATOM_TYPES
 from ltps.torch.restore.random_state import GeneratorSet, States
 from ltps.torch.restore.script_variables import VariableMonitor, VariableRecord
 from ltps.torch.restore.serialization import decode_value
+from ltps.torch.restore.step_recorder import MAX_RECORD_BYTES
 from ltps.worker.client import WorkerClient
 from ltps.worker.node import StepStart
 
@@ -33,8 +34,6 @@ _MAX_REPETITION_FACTOR = 8
 _MAX_TEMPORARY_BYTES = 256 << 20
 """Of all workers' arrays from the latest step, if the script has anything for them to reach."""
 _MIN_TEMPORARY_BYTES = 64 << 10
-MAX_RECORD_BYTES = 64 << 10
-_MAX_RECORD_TEMPORARY_BYTES = 16 << 10
 _MARGIN_BYTES = 4 << 20
 """Of a worker's state, this much is left for all but the arrays."""
 
@@ -82,9 +81,7 @@ class LoopState:
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
         self._input_crc = local_state.input_crc = compute_input_crc(client.config)
-        self.variables = VariableMonitor(
-            local_state, self._input_crc, self._has_generator, client.events.emit
-        )
+        self.variables = VariableMonitor(local_state, self._input_crc, self._has_generator, client)
         self.generation = 0
         self.next_step = 0
         """The step that the data position belongs to."""
@@ -162,8 +159,8 @@ class LoopState:
         is_carried = self.variables.has_carried_change or self._local_state.has_user_state
 
         def get_values(free_bytes: int) -> dict[str, Any]:
-            limits = free_bytes - _MARGIN_BYTES, share if is_carried else _MIN_TEMPORARY_BYTES
-            limits = (MAX_RECORD_BYTES, _MAX_RECORD_TEMPORARY_BYTES) if is_record else limits
+            byte_count = MAX_RECORD_BYTES if is_record else free_bytes - _MARGIN_BYTES
+            limits = byte_count, share if is_carried else _MIN_TEMPORARY_BYTES
             record = (
                 encode_variables(*limits, not is_record) if encode_variables else VariableRecord()
             )
@@ -173,16 +170,13 @@ class LoopState:
         encode = self._local_state.take_snapshot(self.next_step, get_values, earlier)
         return self.advance_snapshot(encode)
 
-    def encode_record(self) -> WorkerState | None:
-        """Return the state at the start of the open step, or None if it exceeds MAX_RECORD_BYTES.
+    def encode_record(self) -> WorkerState:
+        """Return the state at the start of the open step, or raise RecordError.
 
         Call it after `offer_state`. A successor restores it like a checkpoint's state.
         """
-        try:
-            state = self.take_snapshot(is_record=True)()
-        except OverflowError:
-            return None
-        return state if len(state.buffers) + len(state.trainer_state) <= MAX_RECORD_BYTES else None
+        self.variables.observe_missed_changes()
+        return self.take_snapshot(is_record=True)()
 
     def copy_state(self) -> WorkerState:
         """Return what `LocalState.restore_state` needs to undo a skipped batch."""

@@ -10,7 +10,6 @@ import itertools
 import operator
 import time
 import weakref
-import zlib
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from types import FrameType, FunctionType, ModuleType
@@ -25,6 +24,7 @@ from ltps.torch.restore.object_kinds import (
     ATOM_TYPES,
     KEYED_KINDS,
     Kind,
+    compute_crc,
     describe_iterator,
     get_kind,
     get_name,
@@ -214,15 +214,17 @@ class ObjectGraph:
     def find_missed_changes(self) -> list[Node]:
         """Return the nodes with a change that an ordinary poll omits. Any thread may call this."""
         nodes = filter(None, (reference() for reference in self.nodes.valuerefs()))
+        polled_ids = {*list(self._polled.data), *list(self._empty)}  # type: ignore[attr-defined]
         return [
             node
             for node in nodes
-            if node.history
+            if (node.checksum is not None or id(node.value) not in polled_ids)
+            and node.history
             and node.kind not in (Kind.TRANSIENT, Kind.IMMUTABLE)
             and (
                 node.checksum is not None and node.checksum != _compute_checksum(node)
                 if self._sign(node) == node.signature
-                else id(node.value) not in self._polled and id(node.value) not in self._empty
+                else id(node.value) not in polled_ids
             )
         ]
 
@@ -441,7 +443,7 @@ class ObjectGraph:
             self._checksum_bytes += array.nbytes * node.is_initial
             has_budget = node.is_initial and self._checksum_bytes <= _MAX_CHECKSUM_BYTES
             if data is not None or has_budget:
-                node.checksum = zlib.crc32(read_bytes(array) if data is None else data)
+                node.checksum = compute_crc(array)
             self._checksum_bytes -= array.nbytes * (node.is_initial and not has_budget)
         gradient = self._wrap_value(_get_gradient(array), node, "grad")
         detached = array.detach() if isinstance(array, Tensor) else array
@@ -473,7 +475,7 @@ class _Items(list[Any]):
 
 def _compute_checksum(node: Node) -> object:
     if node.kind is Kind.ARRAY:
-        return zlib.crc32(read_bytes(node.value))
+        return compute_crc(node.value)
     members = read_members(node.value, node.kind)
     return _Items(members.values() if node.kind in KEYED_KINDS else members)
 

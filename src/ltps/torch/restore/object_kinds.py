@@ -276,6 +276,15 @@ def get_address(array: Any) -> int:
     return array.data_ptr() if isinstance(array, Tensor) else array.__array_interface__["data"][0]
 
 
+def compute_crc(array: Any) -> int:
+    """Return the CRC of `read_bytes(array)`, without a copy if the array is contiguous."""
+    if array.nbytes and (
+        array.is_contiguous() if isinstance(array, Tensor) else array.flags.c_contiguous
+    ):
+        return zlib.crc32((ctypes.c_char * array.nbytes).from_address(get_address(array)))
+    return zlib.crc32(read_bytes(array))
+
+
 def read_bytes(array: Any, max_item_count: int = sys.maxsize) -> bytes:
     """Return its values, or up to `max_item_count` of them at equal intervals."""
     if isinstance(array, Tensor):

@@ -34,8 +34,10 @@ from ltps.torch.restore.script_frames import (
     is_script_module,
     list_loop_body,
 )
+from ltps.torch.restore.step_recorder import RecordError
 from ltps.torch.restore.variable_migration import load_named_variables, load_results
 from ltps.worker.child_processes import StopSignalMonitor
+from ltps.worker.client import WorkerClient
 
 _MAX_SITE_COUNT = 256
 _OBSERVED_READ_COUNT = 3
@@ -83,6 +85,8 @@ class VariableRecord:
     missed_paths: tuple[str, ...] = ()
     """Of the objects whose change no poll has seen."""
     has_carried_change: bool = False
+    is_step_record: bool = False
+    """If so, it may lack temporaries that a checkpoint would have."""
     values: dict[str, str] = dataclasses.field(default_factory=dict)
     settings: dict[str, Any] | None = None
     saved_values: dict[str, Any] | None = None
@@ -95,11 +99,13 @@ class VariableMonitor:
         local_state: LocalState,
         input_crc: int,
         is_restored_generator: Callable[[object], bool],
-        emit_notice: Callable[[ModelNotice], None],
+        client: WorkerClient,
     ) -> None:
         self.outermost_code: CodeType | None = None
         """That of the Trainer's `with` block. Its callers' loops are not part of the job."""
-        self._local_state, self._input_crc, self._emit_notice = local_state, input_crc, emit_notice
+        self._local_state, self._input_crc, self._client = local_state, input_crc, client
+        self._emit_notice = client.events.emit
+        self._has_step_record = False
         self._is_restored_generator = is_restored_generator
         self._parameters = list(local_state.model.parameters())
         self._schedule = local_state.get_schedule()
@@ -209,6 +215,7 @@ class VariableMonitor:
 
     def load_record(self, record: VariableRecord, is_own: bool) -> None:
         self._pending, self._is_foreign = record if record.loop_count else None, not is_own
+        self._has_step_record = record.is_step_record
         for path, description in record.differences.items() if is_own else ():
             self._add_difference(path, description)
 
@@ -253,6 +260,11 @@ class VariableMonitor:
         self._latest = graph.take_snapshot(self._list_frames(), is_thorough or is_due)
         self._is_current = True
         self._check_loop_variables(self._latest)
+
+    def observe_missed_changes(self) -> None:
+        """Make the latest snapshot as exact as a thorough one."""
+        if self._graph.find_missed_changes():
+            self.observe_values(is_thorough=True)
 
     def record_skipped_batch(self, batch: Any) -> Any:
         self._batch_parts = [batch, *tree_leaves(batch), *getattr(batch, "__dict__", {}).values()]
@@ -304,9 +316,10 @@ class VariableMonitor:
             encoder = GraphEncoder(self._graph, byte_count, self._signals.is_data_suspect())
             objects = encoder.encode_snapshot(latest)
             earlier_objects = encoder.encode_snapshot(earlier) if earlier else None
-            arrays = encoder.select_arrays(temporary_byte_count)
+            arrays = encoder.select_arrays(temporary_byte_count, not is_checkpoint)
             if encoder.unsaved_paths and not is_checkpoint:
-                raise OverflowError(f"a record cannot hold {encoder.unsaved_paths}")
+                names = _format_paths(encoder.unsaved_paths)
+                raise RecordError(f"a step's record cannot hold the script's {names}")
             nodes = self._graph.find_missed_changes() if is_checkpoint else []
             missed = tuple(node.path for node in nodes)
             self._announce_unsaved(encoder.unsaved_paths.union(missed))
@@ -316,6 +329,7 @@ class VariableMonitor:
                 earlier_objects=earlier_objects,
                 arrays=arrays,
                 missed_paths=missed,
+                is_step_record=not is_checkpoint,
             )
 
         return encode_record
@@ -323,7 +337,7 @@ class VariableMonitor:
     def _announce_unsaved(self, paths: set[str]) -> None:
         if new_paths := paths - self._announced_paths:
             self._announced_paths |= new_paths
-            names = ", ".join(sorted(map(_format_path, new_paths))[:8])
+            names = _format_paths(new_paths)
             self._emit_notice(ModelNotice(f"checkpoints lack the script's {names}. {_REMEDY}"))
 
     def _create_loader(self, saved: VariableRecord) -> GraphLoader:
@@ -384,6 +398,13 @@ class VariableMonitor:
                 )
 
     def _report_difference(self, path: str, problem: str) -> None:
+        if self._has_step_record:
+            message = (
+                f"the job rolls back, since {_format_path(path)} {problem} in a step's record. It "
+                "has a tensor of the loop only if its variable is assigned before the first loop"
+            )
+            self._emit_notice(ModelNotice(message))
+            self._client.restart_script()
         self._add_difference(path, f"{_format_path(path)} {problem}. {_REMEDY}")
 
     def _add_difference(self, path: str, description: str) -> None:
@@ -400,6 +421,10 @@ class VariableMonitor:
 def _format_path(path: str) -> str:
     path = path.removeprefix("__main__.").removeprefix("<run_path>.").rpartition("<locals>.")[2]
     return path.replace("._modules['", "['")
+
+
+def _format_paths(paths: set[str]) -> str:
+    return ", ".join(sorted(map(_format_path, paths))[:8])
 
 
 def _is_copy(tensor: Tensor, weights: list[Tensor]) -> bool:
