@@ -53,3 +53,8 @@ class GradientsOffered(Message, frozen=True):
     """Another worker's successor cannot repeat an earlier iteration, as for a call in it."""
     record_problem: str | None = None
     """Why the script makes no records."""
+    gap_reason: str = ""
+    """Why it offers no other steps, as the rest of a sentence after the worker's name."""
+
+    def covers_step(self, step: int) -> bool:
+        return self.first_step <= step and (self.last_step is None or step <= self.last_step)

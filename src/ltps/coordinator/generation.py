@@ -43,6 +43,7 @@ class RunningGeneration:
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
         self._unannounced_evictions: list[Peer] = []
+        self._last_evictions: list[Peer] = []
         self._has_unreported_evictions = True
         """Whether a server has yet to say what it has accepted of an evicted worker."""
         self._acknowledgments: dict[Member, messages.AssignmentApplied] = {}
@@ -206,6 +207,11 @@ class RunningGeneration:
     def _list_live_workers(self) -> list[Peer]:
         return [peer for key, peer in self.workers.items() if key not in self.evicted_workers]
 
+    def list_recent_indexes(self) -> set[int]:
+        """Return the workers' indexes, and those whose eviction may have ended the generation."""
+        indexes = {peer.index for peer in (*self.workers.values(), *self._last_evictions)}
+        return indexes if self._workers else set(range(len(self.placement.partition_sites)))
+
     def _list_absent_indexes(self) -> list[int]:
         """Return those of the unfinished workers that have no process in this generation."""
         present = {peer.index for peer in self._list_live_workers()}.union(self._finish_steps)
@@ -277,6 +283,7 @@ class RunningGeneration:
             self._confirm_sequential_steps()
         if self._unannounced_evictions:
             self._has_unreported_evictions = True
+            self._last_evictions = list(self._unannounced_evictions)
             if self._are_evictions_within_limit():
                 self._send_changes(self.servers, encoder)
             else:

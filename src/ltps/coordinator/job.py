@@ -17,6 +17,7 @@ from ltps.control.placement_messages import (
     StepsHeld,
 )
 from ltps.control.reader_messages import ReaderStatus
+from ltps.control.rewind_messages import GradientsOffered, ShardsOffered
 from ltps.control.script_messages import ScriptRequest
 from ltps.control.sequential_messages import GenerationEntered, SequentialStepsRequired
 from ltps.control.transfer_progress import TransferProgressed
@@ -38,6 +39,7 @@ from ltps.coordinator.leadership import Leadership
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement_changes import PlacementController
 from ltps.coordinator.recovery import RecoveryAttempt
+from ltps.coordinator.rewind import RewindRequest
 from ltps.coordinator.run_admission import RunAdmission
 from ltps.coordinator.script_requests import ScriptRequests
 from ltps.coordinator.shutdown import Shutdown
@@ -87,11 +89,13 @@ class JobController:
         """Has another host start worker 0 while a recovery waits for its initial values."""
         self._previous_workers: PeerList = {}
         self._recovery_reason: str | None = None
+        self._rewind_request: RewindRequest | None = None
         self._blocker: Outcome | None = None
         self._logged_blocker: Outcome | None = None
         self._retry_time = -math.inf
         self._failed_attempt_count = 0
         self._checkpoint_time: float | None = None
+        self._has_interrupted_checkpoint = False
         self._progress_time = self._activity_time = cluster.clock.now
         self._transfer_time = -math.inf
         """When a server last reported progress in writing, copying or restoring a part."""
@@ -202,6 +206,8 @@ class JobController:
                 self._attempt.warm_start.handle_offer(member, message)
             case messages.RestoreEnded() if self._attempt:
                 self._attempt.handle_restore_result(member, message)
+            case ShardsOffered() | GradientsOffered() if self._attempt:
+                self._attempt.rewind.handle_offer(member, message)
             case messages.AssignmentApplied() if self._generation:
                 self._generation.handle_acknowledgment(member, message)
             case messages.DeliveriesReported():
@@ -298,8 +304,9 @@ class JobController:
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
         failure = self._generation.find_failure() if self._generation else None
+        is_process_lost = bool(failure)
         if self._generation and not (failure or self._stop):
-            failure = self._generation.find_worker_failure()
+            is_process_lost = bool(failure := self._generation.find_worker_failure())
             if self._checkpoints and self._checkpoints.has_saved_final_step():
                 failure = failure or self._generation.find_returned_scripts()
                 if self._generation.list_missing_scripts():
@@ -308,6 +315,8 @@ class JobController:
             hang = handle_hung_disks(self.cluster, self._generation)
             failure = None if self._stop else hang
         failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)
+        if self._generation and failure:
+            self._rewind_request = self._request_rewind(self._generation, is_process_lost)
         if self._generation is None or failure:
             self._replace_generation(failure)
         elif not self._catalog.has_majority(self.cluster.servers):
@@ -357,7 +366,7 @@ class JobController:
         self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
         self._placement = PlacementController(self.cluster, generation, self.term)
         self._first_partition = UnreadPartitionMonitor(self.cluster)
-        self._failed_attempt_count = 0
+        self._failed_attempt_count, self._rewind_request = 0, None
 
     def _run_generation(
         self, generation: RunningGeneration, checkpoints: CheckpointScheduler
@@ -387,7 +396,20 @@ class JobController:
         )
         # Directly after a checkpoint, a new generation repeats the fewest steps.
         if is_saved and inefficiency and not self._stop and generation.get_final_step() is None:
+            self._rewind_request = None
             self._replace_generation(inefficiency)
+
+    def _request_rewind(
+        self, generation: RunningGeneration, is_process_lost: bool
+    ) -> RewindRequest:
+        if not is_process_lost or (self._checkpoints and self._checkpoints.has_saved_final_step()):
+            return RewindRequest("only a checkpoint repairs this failure")
+        if self._membership.restarting_indexes:
+            return RewindRequest("a script has restarted to restore its state")
+        if self._best.is_saving:
+            return RewindRequest("the validation of an unsaved best checkpoint must be repeated")
+        indexes = generation.list_recent_indexes()
+        return RewindRequest(None, indexes, self.cluster.rollbacks.get_min_rewind_step())
 
     def _replace_generation(self, failure: str | None) -> None:
         """Replace the running generation, which continues until its successor can be granted."""
@@ -400,13 +422,14 @@ class JobController:
                     self._set_generation(generation)
             elif self._clock.now >= self._retry_time:
                 self._attempt = RecoveryAttempt(
-                    self.cluster, self._recovery_reason or default_reason
+                    self.cluster, self._recovery_reason or default_reason, self._rewind_request
                 )
                 if not (self._membership.has_job_started or self._failed_attempt_count):
                     self._progress_time = self._clock.now  # The wait for the stores has ended.
                 if self._generation and self._checkpoints:
                     self._generation.readers.log_unended_wait()
                     self._previous_workers = self._generation.workers
+                    self._has_interrupted_checkpoint = self._checkpoints.is_copying()
                     self._checkpoint_time = self._checkpoints.last_start
                 self._generation = self._checkpoints = self._placement = None
         except RecoveryBlockedError as error:
@@ -421,7 +444,11 @@ class JobController:
         base = self._catalog.record.base if self._catalog.record else None
         base_generation = max(base.generation if base else 0, self._catalog.run.first_generation)
         unsaved_count = generation.number - 1 - base_generation
-        if indexes := self._membership.restarting_indexes:
+        if generation.placement.rewind:
+            self.cluster.rollbacks.record_rewind(generation.placement.first_step)
+            if self._has_interrupted_checkpoint:
+                self._checkpoint_time = -math.inf
+        elif indexes := self._membership.restarting_indexes:
             indexes -= {member.peer.index for member in self._membership.get_members("worker")}
         elif self._recovery_reason or unsaved_count > 1:
             self.cluster.rollbacks.record_rollback(generation.placement.first_step, unsaved_count)

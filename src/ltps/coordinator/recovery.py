@@ -3,6 +3,7 @@
 1. Grant: a majority of the stores grant a new generation, which fences all older ones, and report
    their manifests.
 2. Restore: the newest manifest is written to a majority while the servers load their shards.
+   After a failure, they take them from memory instead if a rewind is possible.
 
 An attempt that a second failure interrupts is dropped, and the next one uses a higher generation.
 """
@@ -32,6 +33,7 @@ from ltps.coordinator.replicas import (
     list_replicas,
     sort_replicas,
 )
+from ltps.coordinator.rewind import RewindPlanner, RewindRequest
 from ltps.coordinator.warm_start import WarmStartSelection
 from ltps.exchange.assignment import ExitCode
 from ltps.exchange.routing import Routing
@@ -49,7 +51,7 @@ _WORKER_START_TIMEOUT_COUNT = 30
 
 
 class RecoveryAttempt:
-    def __init__(self, cluster: Cluster, reason: str) -> None:
+    def __init__(self, cluster: Cluster, reason: str, request: RewindRequest | None) -> None:
         """Request the grant, or raise RecoveryBlockedError without disturbing any server."""
         self._cluster = cluster
         self._catalog = cluster.catalog
@@ -70,6 +72,7 @@ class RecoveryAttempt:
             self._catalog.start_branch(self._servers)
         self._record = self._catalog.request_grant(self._servers)
         self.warm_start = WarmStartSelection(cluster, self._record.generation)
+        self.rewind = RewindPlanner(cluster, self._record.generation, request)
 
     def handle_restore_result(self, member: Member, result: messages.RestoreEnded) -> None:
         if result.generation == self._record.generation and member in self._restoring:
@@ -198,7 +201,8 @@ class RecoveryAttempt:
             return
         usable = [item for item in self._cluster.connectivity.usable_servers if item in replied]
         if usable and self._catalog.is_replicated(replied, None):
-            if self._catalog.manifest or self.warm_start.advance_selection():
+            has_source = self._catalog.manifest or self.warm_start.advance_selection()
+            if has_source and self.rewind.advance_plan(usable):
                 self._start_restore(usable)
         elif is_complete:
             raise RecoveryBlockedError(self.describe_wait())
@@ -207,7 +211,11 @@ class RecoveryAttempt:
         replicas, manifest = self._find_replicas(), self._catalog.manifest
         layout = Layout.from_config(self._model, self._cluster.config)
         sites = self._cluster.config.cluster.sites
-        self._shard_servers = place_shards(servers, layout, sites, replicas)
+        if plan := self.rewind.plan:
+            self._shard_servers = plan.shard_servers
+            self._participants += plan.workers
+        else:
+            self._shard_servers = place_shards(servers, layout, sites, replicas)
         self._spare_servers = [member for member in servers if member not in self._shard_servers]
         self._restoring = list(servers)
         worker = self._get_workers()[0]
@@ -225,6 +233,8 @@ class RecoveryAttempt:
             return PartLocation(manifest.checkpoint_id, part, manifest.parts[part], sources)
 
         def list_sources(shard: int) -> list[int]:
+            if plan:
+                return []
             if manifest is None:
                 return [shard]
             if manifest.placements is None:
@@ -238,17 +248,20 @@ class RecoveryAttempt:
             ]
             request = messages.RestoreShards(
                 generation=self._record.generation,
-                step=manifest.checkpoint_id.step if manifest else 0,
+                step=plan.step if plan else manifest.checkpoint_id.step if manifest else 0,
                 model=self._model,
                 shards=shards,
                 source_shard_count=manifest.shard_count if manifest else None,
                 locations={part: locate_part(part, member) for part in parts}
                 | self.warm_start.locate_patches(parts),
                 placements=manifest.placements if manifest else None,
+                source_generation=plan.rewind.source_generation if plan else None,
             )
             self._cluster.membership.send_message(member, request)
 
     def _get_workers(self) -> list[Member]:
+        if self.rewind.plan:
+            return self.rewind.plan.workers
         workers = self._cluster.get_ready_workers(self._shard_servers + self._spare_servers)
         if not workers:
             raise RecoveryBlockedError("no worker is running")
@@ -264,7 +277,9 @@ class RecoveryAttempt:
         )
 
     def _start_generation(self) -> RunningGeneration:
-        workers, base = self._get_workers(), self._record.base
+        workers, base, plan = self._get_workers(), self._record.base, self.rewind.plan
+        if plan:
+            base = CheckpointId(plan.rewind.source_generation, plan.step)
         servers = self._shard_servers + self._spare_servers
         config, first_step = self._cluster.config, base.step if base else 0
         owners = [member.peer for member in self._shard_servers]
@@ -278,6 +293,7 @@ class RecoveryAttempt:
             routings=[Routing(first_step, owners, plan_aggregators(layout, owners, eligible, {}))],
             partition_sites=self._cluster.membership.indexes.get_partition_sites(),
             servers=list(dict.fromkeys(member.peer for member in servers)),
+            rewind=plan.rewind if plan else None,
         )
         self._cluster.events.emit(
             GenerationStarted(
@@ -287,6 +303,9 @@ class RecoveryAttempt:
                 reason=self._reason,
                 shard_servers=[peer.index for peer in placement.shard_servers],
                 mtu=placement.chunk_size + PACKET_OVERHEAD,
+                is_rewind=plan is not None,
+                successors=tuple(sorted(plan.successors)) if plan else (),
+                rollback_cause=self.rewind.obstacle,
             )
         )
         if warning := self._store_check.warning:

@@ -1,12 +1,15 @@
 """What repeated rollbacks imply: a shorter checkpoint interval, and a stall if that fails."""
 
 import math
+from collections import deque
 
 from ltps.config.schema import JobConfig
 from ltps.control.clock import ActiveClock
 
 _CHECKPOINTS_PER_GENERATION = 8
 """With this many, a rollback repeats about a sixteenth of a generation's steps."""
+_MAX_REWIND_REPEAT_COUNT = 3
+"""After so many rewinds to one step, the job rolls back, so that a stall is detected."""
 
 
 class RollbackHistory:
@@ -20,6 +23,14 @@ class RollbackHistory:
         self._repeat_count = 0
         """The number of consecutive rollbacks to `_restored_step`."""
         self._first_restore_time = clock.now
+        self._rewound_steps: deque[int] = deque(maxlen=_MAX_REWIND_REPEAT_COUNT)
+
+    def record_rewind(self, step: int) -> None:
+        self._rewound_steps.append(step)
+
+    def get_min_rewind_step(self) -> int:
+        steps = self._rewound_steps
+        return steps[0] + 1 if steps and steps.count(steps[0]) == steps.maxlen else 0
 
     def record_rollback(self, step: int, unsaved_generation_count: int) -> None:
         """`unsaved_generation_count` also covers the generations of earlier leaders."""

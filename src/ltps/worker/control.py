@@ -13,6 +13,7 @@ from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.placement_messages import DepartureRequested
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
+from ltps.control.rewind_messages import GradientsOffered, RewindQueried
 from ltps.control.script_messages import (
     BuffersProvided,
     BuffersRequested,
@@ -26,6 +27,7 @@ from ltps.control.sequential_messages import (
 )
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.routing import select_routing
+from ltps.exchange.worker.retained_steps import RetainedSteps
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
@@ -38,6 +40,7 @@ SECOND_TRAINER_MESSAGE = (
     "a job has one Trainer; train all phases in its `with` block, or start another job from this "
     "one's model"
 )
+SUBSTITUTION_REASON = "has read the partition of an absent worker"
 _MAX_CONTROL_STATE_SIZE = 4096
 """A larger state is sent as bulk data, so that it does not delay step boundaries."""
 _OFFER_DELAY_TICK_COUNT = 5
@@ -64,6 +67,8 @@ class WorkerControl(ScriptSession):
         """Whether the job has finished, and servers keep running because of `needs_shards`."""
         self.is_script_waiting: Callable[[], bool] = lambda: False
         """Set by the owner: whether the script is blocked in a call to this node."""
+        self.get_retained_steps: Callable[[], RetainedSteps | None] = lambda: None
+        """Set by the owner. None unless the script has begun a step since the latest restore."""
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self.reader_orders = PartitionsAssigned(0, 0, {}, False)
@@ -226,7 +231,7 @@ class WorkerControl(ScriptSession):
                 item.step == state.step and item.buffers != state.buffers for item in earlier_states
             )
             self._send_state(state, is_final=True)
-            self.offers.add_offer(self._generation, state.step, lambda: state)
+            self.offers.add_offer(self.script_generation, state.step, lambda: state)
             # A worker that joins after the last step has only its restored, older state.
             step = max(state.step, self.step or 0)
             self._send_persistent(messages.WorkerFinished(self._generation, step, has_changed))
@@ -275,7 +280,7 @@ class WorkerControl(ScriptSession):
         is_late = self._clock.now - self._announcement_time > delay_s
         if not (self._is_immediate or (is_stopping and is_late and (self.job_step or 0) > step)):
             return
-        if state := self.offers.encode_state(self._generation, step, self._is_validated):
+        if state := self.offers.encode_state(self.script_generation, step, self._is_validated):
             self.checkpoint_step = None
             self._send_state(state, is_final=False)
 
@@ -355,6 +360,8 @@ class WorkerControl(ScriptSession):
                 self._is_validated = message.score is not None
                 # All workers must answer before the means that follow the announcement.
                 self._submit_offered_state(self.checkpoint_step)
+            case RewindQueried():
+                self._send_to_leader(self._offer_gradients(message.generation))
             case DepartureRequested():
                 self.is_departing = True
             case PartitionsAssigned():
@@ -392,17 +399,83 @@ class WorkerControl(ScriptSession):
         elif not isinstance(message, messages.WorkerStatesReply):
             self._exchange.handle_message(source, message)
         elif self._next_assignment and self._next_assignment.generation == message.generation:
-            self.restored_states = message.states
-            self.assignment, self._next_assignment = self._next_assignment, None
-            self.checkpoint_step, self.step = self._announced_step, None
-            self._begin_generation(message.generation, self.assignment.first_step)
+            self.restored_states, self.step, assignment = (
+                message.states,
+                None,
+                self._next_assignment,
+            )
+            self._begin_generation(message.generation, assignment.first_step)
+            self._reset_generation(assignment)
+            self.records.begin_generation(None)
+            if self.lacks_record:
+                self._set_last_jump(assignment.first_step)
             if not self.has_script_started:
                 self.enter_generation()
-            self._unconfirmed_states.clear()
-            self._sent_states.clear()
-            self._has_finished = self._is_immediate = self._is_validated = False
-            self._is_loading, self.first_step = not self.is_initial_worker, None
             self._create_rotation()
+
+    def _reset_generation(self, assignment: Assignment) -> None:
+        self.assignment, self._next_assignment = assignment, None
+        self.checkpoint_step = self._announced_step
+        self._unconfirmed_states.clear()
+        self._sent_states.clear()
+        self._has_finished = self._is_immediate = self._is_validated = False
+        self._is_loading, self.first_step = not self.is_initial_worker, None
+
+    def _set_last_jump(self, step: int) -> None:
+        self.last_jump = self._generation, step
+        requirement = self._persistent_messages.get(SequentialStepsRequired)
+        if isinstance(requirement, SequentialStepsRequired):
+            self._send_persistent(SequentialStepsRequired(requirement.step, self.last_jump))
+
+    @property
+    def lacks_record(self) -> bool:
+        """Whether this successor in a rewind has only the state of an earlier checkpoint."""
+        rewind = self.assignment.rewind if self.assignment and self.is_initial_worker else None
+        return bool(rewind and self.identity and self.identity.index not in rewind.record_servers)
+
+    def _offer_gradients(self, generation: int) -> GradientsOffered:
+        if (steps := self.get_retained_steps()) is None:
+            return GradientsOffered(generation, 0)
+        if self._rotation and (step := self._rotation.find_last_substitution()) is not None:
+            steps.exclude_step(step, SUBSTITUTION_REASON)
+        steps.pin_steps()
+        (first_step, last_step), reason = steps.get_step_range(), steps.gap_reason
+        if self.is_awaiting_confirmation:
+            last_step, reason = -1, "may have missed a step that the script's state depends on"
+        return GradientsOffered(
+            generation,
+            self._generation,
+            first_step,
+            last_step,
+            self.first_repeatable_step,
+            self.records.problem,
+            reason,
+        )
+
+    def _follow_rewind(self, assignment: Assignment) -> bool:
+        """Return False if the script must restore its state instead."""
+        offer, rewind = self._offer_gradients(assignment.generation), assignment.rewind
+        if not (rewind and offer.source_generation):
+            return False
+        if not (
+            offer.source_generation == rewind.source_generation
+            and offer.covers_step(assignment.first_step)
+            and self._network.peer_id in assignment.initial_workers
+        ):
+            self.leave_job(f"it cannot continue from step {assignment.first_step}")
+            return True
+        has_jumped = self.last_jump[0] == self._generation and not self.is_sequential
+        self._announced_step = None
+        self._continue_generation(assignment.generation)
+        self._reset_generation(assignment)
+        self.records.begin_generation(assignment.first_step)
+        if has_jumped:
+            self._set_last_jump(self.last_jump[1])
+        self.enter_generation()
+        if self._rotation:
+            self._rotation.set_substitutions({})
+        self._report_reader_status()
+        return True
 
     def _record_absence(self, assignment: Assignment) -> None:
         earlier = self._next_assignment or self.assignment or assignment
@@ -417,7 +490,10 @@ class WorkerControl(ScriptSession):
             self._incomplete_generation = assignment.generation
 
     def _change_assignment(self, assignment: Assignment) -> None:
+        is_rewound = assignment.generation > self._generation and self._follow_rewind(assignment)
         self._record_absence(assignment)
+        if is_rewound:
+            return
         if assignment.generation == self._generation:
             previous, self.assignment = self.assignment, assignment
             if previous and previous.shard_servers[0] != assignment.shard_servers[0]:
@@ -428,12 +504,11 @@ class WorkerControl(ScriptSession):
             if previous is None or previous.generation != assignment.generation:
                 self._announced_step = previous = None
             if previous is None or previous.shard_servers[0] != assignment.shard_servers[0]:
-                server = assignment.shard_servers[0]
-                request = messages.WorkerStatesRequest(
-                    assignment.generation,
-                    self.identity.index,
-                    self.identity.peer_id in assignment.initial_workers,
-                )
+                server, index = assignment.shard_servers[0], self.identity.index
+                is_initial = self.identity.peer_id in assignment.initial_workers
+                if is_initial and assignment.rewind:
+                    server = assignment.rewind.record_servers.get(index, server)
+                request = messages.WorkerStatesRequest(assignment.generation, index, is_initial)
                 self._network.add_peer(server)
                 self._network.send_message(server.peer_id, request)
 

@@ -12,12 +12,14 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.control.relay_paths import RelayPathChecker
+from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT
 from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import Context
-from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, TableGradients
+from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, StepPush, TableGradients
 from ltps.exchange.worker.reads import RowLookup
+from ltps.exchange.worker.retained_steps import RetainedSteps
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.link.flows import ChunkCounts, Payload
 from ltps.link.interfaces import (
@@ -31,7 +33,7 @@ from ltps.logs.training_events import BatchesSkipped, IdleStep, ReadersAwaited
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec
-from ltps.worker.control import WorkerControl
+from ltps.worker.control import SUBSTITUTION_REASON, WorkerControl
 from ltps.worker.renormalization import RowRenormalizer
 
 DEPARTURE_DELAY_S = 0.1
@@ -43,6 +45,7 @@ FINAL_PULL_TIMEOUT_COUNT = 10
 @dataclass(frozen=True)
 class StepStart:
     generation: int
+    """It changes only if the script must restore its state, and so not in a rewind."""
     step: int
     dense: Values
     """Segment 0: the same array for every step, rewritten only between steps."""
@@ -79,8 +82,12 @@ class WorkerNode:
         self._renormalizer = RowRenormalizer()
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
+        self._steps: RetainedSteps
+        """Exists with `_data_plane`."""
+        self.control.get_retained_steps = lambda: self._get_caller_data_plane() and self._steps
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
+        self._restored_step = 0
         self._captured_checkpoint: tuple[int, int] | None = None
         self._operation: Callable[[float], float | None] | None = None
         """The outstanding call. It returns None when complete, else its next timer."""
@@ -97,7 +104,7 @@ class WorkerNode:
         return self._data_plane is None or self._data_plane.get_oldest_version() >= version
 
     def _has_pushed_step(self, step: int) -> bool:
-        return self._data_plane is not None and self._data_plane.step > step
+        return self._data_plane is not None and self._steps.step > step
 
     def await_identity(self, on_ready: Callable[[Peer], None]) -> None:
         def try_identity(now: float) -> float | None:
@@ -126,7 +133,7 @@ class WorkerNode:
 
     def _get_caller_data_plane(self) -> WorkerExchange | None:
         plane = self._data_plane
-        return plane if plane and plane.context.generation == self._caller_generation else None
+        return plane if plane and plane.script_generation == self._caller_generation else None
 
     def is_step_interrupted(self) -> bool:
         """Return whether the generation of the caller's step has ended. Safe on its thread."""
@@ -177,11 +184,11 @@ class WorkerNode:
             if plane.has_steps_left and self.control.is_departing:
                 return self._depart(plane, now)
             step_start = self._start_step(plane) if plane.has_steps_left else None
-            if step_start is None and self._caller_generation != plane.context.generation:
+            if step_start is None and self._caller_generation != plane.script_generation:
                 self._log_final_absence(plane)
             if not (self.control.is_initial_worker or self._get_caller_data_plane()):
                 self.control.last_jump = plane.context.generation, plane.step
-            self._caller_generation = plane.context.generation
+            self._caller_generation = plane.script_generation
             self.control.has_script_started = True
             on_ready(step_start)
             return None
@@ -240,24 +247,28 @@ class WorkerNode:
     def _start_step(self, plane: WorkerExchange) -> StepStart:
         generation, checkpoint_step = plane.context.generation, self.control.checkpoint_step
         prefetched_rows = plane.start_step(self.dense)
-        self.control.step = self._caller_step = plane.step
+        self.control.step = plane.step
         needs_state = False
         if checkpoint_step is not None and plane.step >= checkpoint_step:
             needs_state = self._captured_checkpoint != (generation, checkpoint_step)
             self._captured_checkpoint = (generation, checkpoint_step)
-        is_restore = generation != self._caller_generation
-        is_rejoining = is_restore and not self.control.is_initial_worker
+        is_restore = plane.script_generation != self._caller_generation
+        is_rejoining = is_restore and (
+            self.control.lacks_record or not self.control.is_initial_worker
+        )
         self.control.record_step_start(plane.step)
         states = self.control.restored_states if is_restore else {}
+        if is_restore:
+            self._restored_step = plane.context.first_step
         return StepStart(
-            generation,
+            plane.script_generation,
             plane.step,
             self.dense,
             is_restore,
             states,
             needs_state,
             prefetched_rows,
-            plane.context.first_step,
+            self._restored_step,
             plane.first_absent_step,
             is_rejoining,
         )
@@ -267,16 +278,21 @@ class WorkerNode:
         return self.control.get_partition(step)
 
     def prefetch_rows(self, step: int, ids_by_table: dict[str, Ids]) -> dict[str, RowLookup]:
-        plane = self._get_caller_data_plane()
-        return plane.request_rows(step, ids_by_table) if plane else {}
+        return self._steps.request_rows(step, ids_by_table) if self._get_caller_data_plane() else {}
 
     def pull_rows(self, table: str, ids: Ids, on_ready: Callable[[Values], None]) -> None:
         """Call `on_ready` with the rows, or with zeros if the step's generation has ended."""
-        plane = self._get_caller_data_plane()
-        rows = plane and plane.request_rows(plane.step, {table: ids})[table]
+        lookups: dict[WorkerExchange, RowLookup] = {}
+
+        def request_rows() -> RowLookup | None:
+            if (plane := self._get_caller_data_plane()) is None or self._steps.is_resending:
+                return None
+            if plane not in lookups:
+                lookups[plane] = self._steps.request_rows(plane.step, {table: ids})[table]
+            return lookups[plane]
 
         def try_gather(now: float) -> float | None:
-            if not rows or plane is not self._data_plane:
+            if (rows := request_rows()) is None:
                 width = self._layout.segments[self._layout.table_segments[table]].row_width
                 on_ready(np.zeros((len(ids), width), np.float32))
             elif (values := rows.gather_rows(ids)) is None:
@@ -285,16 +301,20 @@ class WorkerNode:
                 on_ready(values)
             return None
 
+        request_rows()
         self._operation = try_gather
 
     def renormalize_rows(self, table: str, ids: Ids, on_ready: Callable[[None], None]) -> None:
         """Call `on_ready` once the shards have done so, or the generation or the job has ended."""
-        if plane := self._get_caller_data_plane():
-            self._renormalizer.replace_requests(plane.context, table, ids)
-            self.control.renormalized_version = plane.context.generation, plane.step
+        plane = None
 
         def try_complete(now: float) -> float | None:
+            nonlocal plane
             timer = None
+            if plane is None and (plane := self._get_caller_data_plane()):
+                self._renormalizer.replace_requests(plane.context, table, ids)
+                self.control.renormalized_version = plane.context.generation, plane.step
+                self._steps.exclude_step(plane.step, "has applied max_norm to rows since then")
             if plane and plane is self._data_plane and not self.control.job_outcome:
                 timer = self._renormalizer.send_requests(plane.context, now)
             if timer is not None:
@@ -335,17 +355,17 @@ class WorkerNode:
         """`tables` are finite."""
         if plane := self._get_caller_data_plane():
             plane.idle_step_count = self.control.idle_step_count
-            plane.push_rows(
-                tables, hyperparameters, is_flush or self._is_flushed(plane), norm_limit
+            self._steps.push_rows(
+                tables, hyperparameters, is_flush or self._is_flushed(), norm_limit
             )
 
     def push_dense_views(self, views: DenseViews) -> None:
         """`views` are finite, and follow `push_rows`."""
-        if plane := self._get_caller_data_plane():
-            plane.push_dense_rows(Gradient(*NO_ROWS, {}, views))
+        if self._get_caller_data_plane():
+            self._steps.push_dense_views(views)
 
-    def _is_flushed(self, plane: WorkerExchange) -> bool:
-        return self.control.is_flushed(plane.step + 1)
+    def _is_flushed(self) -> bool:
+        return self.control.is_flushed(self._steps.step + 1)
 
     def push_gradient(
         self,
@@ -365,22 +385,19 @@ class WorkerNode:
             self._interrupted_script_s = 0.0 if plane else script_s
         if plane:
             self.control.enter_generation()
-            plane.script_s, plane.idle_step_count = script_s, self.control.idle_step_count
-            plane.loading_s, partition = loading_s, self.get_partition(plane.step)
-            plane.push_gradient(
-                gradient,
-                hyperparameters,
-                is_last,
-                is_flush or self._is_flushed(plane),
-                partition,
-                now,
-                norm_limit,
-                awaits_all_workers,
+            plane.script_s, plane.loading_s, step = script_s, loading_s, self._steps.step
+            if (partition := self.get_partition(step)) != plane.context.identity.index:
+                self._steps.exclude_step(step, SUBSTITUTION_REASON)
+            is_flush = is_flush or awaits_all_workers or self._is_flushed()
+            idle_count = self.control.idle_step_count
+            push = StepPush(
+                gradient, hyperparameters, is_last, is_flush, partition, norm_limit, idle_count
             )
+            self._steps.push_gradient(push, now)
 
     def push_idle_step(self, now: float) -> None:
         if plane := self._get_caller_data_plane():
-            self.context.events.emit(IdleStep(plane.context.generation, plane.step))
+            self.context.events.emit(IdleStep(plane.context.generation, self._steps.step))
             self.push_gradient(Gradient(*NO_ROWS, {}), [], False, True, now)
 
     def average_metrics(
@@ -400,7 +417,7 @@ class WorkerNode:
             on_ready(values if arrays is None else arrays)
             return
         control.enter_generation()
-        step = control.saved_step if control.job_outcome else plane.step
+        step = control.saved_step if control.job_outcome else self._steps.step
         control.offer_metrics(plane.context.generation, step or 0, values, weight, progress, arrays)
 
         def try_complete(now: float) -> float | None:
@@ -414,10 +431,12 @@ class WorkerNode:
     def fetch_buffers(self, index: int, on_ready: Callable[[bytes | None], None]) -> None:
         control, plane = self.control, self._get_caller_data_plane()
         if plane:
-            control.request_buffers(BuffersRequested(plane.context.generation, plane.step, index))
+            control.request_buffers(
+                BuffersRequested(plane.context.generation, self._steps.step, index)
+            )
 
         def try_complete(now: float) -> float | None:
-            if plane is None or plane is not self._data_plane:
+            if self._get_caller_data_plane() is None:
                 on_ready(None)
             elif control.buffer_reply:
                 on_ready(control.buffer_reply.buffers)
@@ -446,14 +465,14 @@ class WorkerNode:
         With `on_finished`, the shards of a finished job serve rows until `release_shards`.
         """
         self.control.needs_shards = on_finished is not None
-        if plane := self._get_caller_data_plane():
+        if self._get_caller_data_plane():
             self.control.enter_generation()
             self.control.end_loading()
-        has_reported, self._is_idle = False, True
+        reported_plane, self._is_idle = None, True
 
         def try_report(now: float) -> float | None:
-            nonlocal has_reported
-            if plane is None or plane is not self._data_plane:
+            nonlocal reported_plane
+            if (plane := self._get_caller_data_plane()) is None:
                 self.release_shards()
                 on_rollback()
                 return None
@@ -465,8 +484,8 @@ class WorkerNode:
             if not self.control.may_leave(plane.step):
                 return math.inf
             plane.leave()
-            if not has_reported and plane.is_drained:
-                has_reported = True
+            if reported_plane is not plane and plane.is_drained:
+                reported_plane = plane
                 self.control.step = plane.step
                 self.control.report_finished(state)
             return math.inf
@@ -502,12 +521,23 @@ class WorkerNode:
             self._data_plane.close("rollback")
         context = Context(self.context, identity, assignment, self._layout)
         is_initial = identity.peer_id in assignment.initial_workers
-        self._data_plane = WorkerExchange(context, is_initial)
+        plane = WorkerExchange(context, is_initial, self.control.script_generation)
+        if plane.script_generation == assignment.generation:
+            self._steps = RetainedSteps(plane, MAX_REWIND_STEP_COUNT)
+        else:
+            self._steps.continue_in(plane)
+        self._data_plane = plane
         self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:
         timer = math.inf
-        if self._operation and not self.outcome:
+        if is_resending := bool(self._data_plane and self._steps.is_resending):
+            control = self.control
+            self._steps.resend_steps(
+                now, lambda step: step < control.get_wait_step(), control.is_flushed
+            )
+            is_resending = self._steps.is_resending
+        if self._operation and not (self.outcome or is_resending):
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
             self._data_plane.limit_empty_steps(self.control.get_wait_step())

@@ -54,6 +54,11 @@ class PartitionRotation:
                     self._stop_steps[partition] = max(self._stop_steps.get(partition, 0), step + 1)
             return self._choices[step]
 
+    def find_last_substitution(self) -> int | None:
+        """Return the last step for which another worker's partition was chosen, if it is recent."""
+        with self._lock:
+            return max(self._stop_steps.values(), default=0) - 1 if self._stop_steps else None
+
     def discard_choices(self, stop_step: int) -> None:
         """Forget the steps below `stop_step`, which every shard has closed."""
         with self._lock:

@@ -4,6 +4,8 @@ import itertools
 import math
 from collections.abc import Callable
 
+import msgspec
+
 from ltps.control import script_messages as messages
 from ltps.control.clock import get_hang_timeout
 from ltps.control.session import SessionNode
@@ -21,8 +23,13 @@ class ScriptSession(SessionNode):
         super().__init__(context, "worker")
         self.finish_request: messages.FinishRequested | None = None
         """The script's thread sets it too, so that its own call takes effect at once."""
-        self._confirmed_generation = 0
+        self._finish_generation = 0
+        """Of the latest FinishConfirmed."""
+        self.script_generation = 0
+        """The latest one in which the script had to restore its state, unlike in a rewind."""
         self._restored_step = 0
+        self.first_repeatable_step = 0
+        """See `GradientsOffered`."""
         self.offers = StateOffers()
         self.buffer_reply: messages.BuffersProvided | None = None
         self.has_outdated_metrics = False
@@ -78,14 +85,18 @@ class ScriptSession(SessionNode):
         """The first step that a script has asked all workers not to start."""
         if (request := self.finish_request) is None:
             return math.inf
-        is_undone = 0 < request.generation < self._generation and self._restored_step < request.step
+        is_undone = (
+            0 < request.generation < self.script_generation and self._restored_step < request.step
+        )
         return math.inf if is_undone else request.step
 
     def may_leave(self, step: int) -> bool:
         """Shards take a departure for the end of the data, so all workers must know of a stop."""
-        return step < self.finish_step or self._confirmed_generation == self._generation
+        return step < self.finish_step or self._finish_generation == self._generation
 
     def request_finish(self, request: messages.FinishRequested) -> None:
+        if self.script_generation <= request.generation < self._generation:
+            request = msgspec.structs.replace(request, generation=self._generation)
         if request.step < self.finish_step:
             self.finish_request = request
         self._send_persistent(request)
@@ -94,8 +105,22 @@ class ScriptSession(SessionNode):
         if self.finish_step == math.inf:  # Or `first_step` could revive an undone request.
             self.finish_request = None
         self._restored_step, self._generation, self.loop_progress = first_step, generation, None
+        self.script_generation, self.first_repeatable_step = generation, 0
         if self.finish_step == math.inf:
             self._persistent_messages.pop(messages.FinishRequested, None)
+
+    def _continue_generation(self, generation: int) -> None:
+        """Repeat the script's open calls after a rewind, since the leader has dropped them."""
+        previous, self._generation = self._generation, generation
+        if self.finish_request and self.finish_step < math.inf:
+            self.request_finish(self.finish_request)
+        request = self._persistent_messages.get(messages.BuffersRequested)
+        if isinstance(request, messages.BuffersRequested):
+            self._send_persistent(msgspec.structs.replace(request, generation=generation))
+        if self._offer and self._offer.generation == previous:
+            self._offer = msgspec.structs.replace(self._offer, generation=generation)
+            if self.is_averaging:
+                self._send_persistent(self._offer)
 
     def request_buffers(self, request: messages.BuffersRequested) -> None:
         """Set `buffer_reply` to the reply, once that arrives."""
@@ -105,7 +130,8 @@ class ScriptSession(SessionNode):
     def _provide_buffers(self, request: messages.BuffersRequested) -> bool:
         """Return False if the script has yet to reach the step of `request`."""
         generation, step = request.generation, request.step
-        state = self.offers.encode_state(generation, step, is_for_validation=True)
+        key = self.script_generation if generation == self._generation else generation
+        state = self.offers.encode_state(key, step, is_for_validation=True)
         has_passed = self.has_pushed_step(step) or self.is_idle()
         if state is None and (generation, True) > (self._generation, has_passed):
             return False
@@ -182,7 +208,7 @@ class ScriptSession(SessionNode):
             case messages.FinishRequested():
                 self.request_finish(message)
             case messages.FinishConfirmed():
-                self._confirmed_generation = message.generation
+                self._finish_generation = message.generation
             case messages.BuffersRequested():
                 self._buffer_requests.append(message)
             case messages.BuffersProvided():
@@ -197,3 +223,4 @@ class ScriptSession(SessionNode):
                     self._persistent_messages.pop(messages.MetricsOffered, None)
                     self._persistent_messages[messages.MetricsAveraged] = message
                     self._result, self._averaging = message, None
+                    self.first_repeatable_step = self._offer.step + 1

@@ -112,6 +112,11 @@ class DenseReads:
         self._dense, self._min_version, self.version = dense, min_version, 1 << 62
         self.pending = {key: rows for key, rows in self._tiles.items() if not self._write_tile(key)}
 
+    def continue_read(self, previous: "DenseReads") -> None:
+        """After a rewind, write only the tiles that the script has yet to get."""
+        self._dense, self._min_version = previous._dense, previous._min_version
+        self.pending, self.version = previous.pending, previous.version
+
     def handle_tile(self, bucket: int) -> None:
         if bucket in self.pending and self._write_tile(bucket):
             self.pending = {key: rows for key, rows in self.pending.items() if key != bucket}

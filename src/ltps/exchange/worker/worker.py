@@ -28,7 +28,7 @@ from ltps.exchange.wire.payloads import (
     Reply,
     TileValues,
 )
-from ltps.exchange.worker.gradient import Gradient, TableGradients
+from ltps.exchange.worker.gradient import Gradient, StepPush, TableGradients
 from ltps.exchange.worker.gradient_buckets import DenseTiles, split_table_rows
 from ltps.exchange.worker.phase_log import PhaseLog
 from ltps.exchange.worker.reads import DenseReads, RowLookup, TableReads
@@ -42,8 +42,10 @@ from ltps.tensors.shard_state import can_split_step
 
 
 class WorkerExchange:
-    def __init__(self, context: Context, is_initial: bool) -> None:
+    def __init__(self, context: Context, is_initial: bool, script_generation: int) -> None:
         self.context = context
+        self.script_generation = script_generation
+        """The generation that the script sees, which a rewind does not change."""
         context.events.emit(WorkerConnected(context.identity.peer_id.hex()))
         topology = context.topology
         tile_plans = {
@@ -96,6 +98,10 @@ class WorkerExchange:
     @property
     def has_steps_left(self) -> bool:
         return self.next_step is None or self.step < self._stop_step
+
+    @property
+    def has_left(self) -> bool:
+        return self._member.stop_step is not None
 
     @property
     def averaged_norm(self) -> tuple[int, float] | None:
@@ -260,34 +266,25 @@ class WorkerExchange:
             self._upstream.send_gradient(self.step, bucket, rows, description, self._provenance)
         self.next_step, self._description, self.is_established = self.step + 1, None, True
 
-    def push_gradient(
-        self,
-        gradient: Gradient,
-        hyperparameters: Hyperparameters,
-        is_last: bool,
-        is_flush: bool,
-        partition: int,
-        now: float,
-        norm_limit: tuple[float, float] | None = None,
-        awaits_all_workers: bool = False,
-    ) -> None:
-        """Send the rest of the current step's gradient, a result of `refuse_non_finite`."""
-        step = self.step
+    def push_gradient(self, push: StepPush, now: float, is_resent: bool = False) -> None:
+        """Send the rest of the current step's gradient."""
+        step, gradient, self.idle_step_count = self.step, push.gradient, push.idle_step_count
         if gradient.refused_row_count:
             self._upstream.account.refuse_rows(step, gradient.refused_row_count)
         if self._description and gradient.tables:
             raise ValueError("a table has a gradient that was not passed to push_rows")
-        is_flush = is_flush or is_last or awaits_all_workers
         description = self._description or self._begin_push(
-            gradient.tables, hyperparameters, is_flush, norm_limit
+            gradient.tables, push.hyperparameters, push.is_flush or push.is_last, push.norm_limit
         )
         self.push_dense_rows(gradient)
         self._end_push(description)
-        if is_last or self.step >= self._stop_step:
+        if push.is_last or self.step >= self._stop_step:
             self.leave()
-        self._record_step(step, partition, description.is_flush, now)
+        self._record_step(step, push.partition, description.is_flush, is_resent, now)
 
-    def _record_step(self, step: int, partition: int, is_flush: bool, now: float) -> None:
+    def _record_step(
+        self, step: int, partition: int, is_flush: bool, is_resent: bool, now: float
+    ) -> None:
         context = self.context
         interval_s = None if self._push_time is None else now - self._push_time
         context.events.emit(
@@ -306,6 +303,7 @@ class WorkerExchange:
                 needs_complete_steps=self._needs_complete_steps,
                 loading_ms=round(self.loading_s * 1000, 3),
                 phases=self.phases.take_phases(step, now),
+                is_resent=is_resent,
             )
         )
         self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None
