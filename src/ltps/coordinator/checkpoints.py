@@ -249,6 +249,10 @@ class CheckpointScheduler:
             for part in replicas.find_incomplete_parts()
         )
 
+    @property
+    def is_pending(self) -> bool:
+        return bool(self._pending)
+
     def is_copying(self) -> bool:
         """Return whether a pending checkpoint can be saved without any further step."""
         part_counts = (len(pending.replicas.parts) for pending in self._pending.values())

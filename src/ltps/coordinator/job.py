@@ -429,7 +429,7 @@ class JobController:
                 if self._generation and self._checkpoints:
                     self._generation.readers.log_unended_wait()
                     self._previous_workers = self._generation.workers
-                    self._has_interrupted_checkpoint = self._checkpoints.is_copying()
+                    self._has_interrupted_checkpoint = self._checkpoints.is_pending
                     self._checkpoint_time = self._checkpoints.last_start
                 self._generation = self._checkpoints = self._placement = None
         except RecoveryBlockedError as error:

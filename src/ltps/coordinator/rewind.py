@@ -102,9 +102,9 @@ class RewindPlanner:
         """Return None while a successor may still start."""
         source = max(self._shard_offers[member].source_generation for member in servers)
         offers = {
-            member: offer
+            member: self._shard_offers[member]
             for member in servers
-            if (offer := self._shard_offers[member]).source_generation == source
+            if self._shard_offers[member].source_generation == source
         }
         standbys = _index_steps({member: item.standby_steps for member, item in offers.items()})
         owners = _index_steps({member: item.owned_steps for member, item in offers.items()})

@@ -111,10 +111,10 @@ class CounterOracle:
             f"generation {closed.generation}: {problem}"
         )
 
-    def check_unapplied_increments(self, finished_workers: set[PeerId]) -> None:
+    def check_unapplied_increments(self, finished_workers: set[PeerId], stop_step: float) -> None:
         for step, increments in self._pending.items():
             for cell, batch in increments.items():
-                if batch.worker.peer_id in finished_workers:
+                if step < stop_step and batch.worker.peer_id in finished_workers:
                     self._report_violation(
                         f"cell {cell} of {batch.worker.name}, step {step}, was never applied"
                     )

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.config.schema import JobConfig
+from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT
 from ltps.exchange.assignment import ExitCode, WorkerState
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.base import Event
@@ -59,6 +60,11 @@ class Oracle:
         self._report_violation = report_violation
         self._generations: dict[int, _Generation] = {}
         self._finished_workers: dict[PeerId, WorkerNode] = {}
+        self._pushes: dict[PeerId, deque[tuple[int, Batch, list[Cell]]]] = defaultdict(
+            lambda: deque(maxlen=2 * MAX_REWIND_STEP_COUNT)
+        )
+        """Each with the latest generation that had to apply it."""
+        self._worker_generations: dict[PeerId, int] = {}
         self._is_exact = config.transport.encoding == "fp32"
         self._row_tolerance = EXACT_TOLERANCE if self._is_exact else QUANTIZED_TOLERANCE
 
@@ -110,6 +116,7 @@ class Oracle:
                 generation.moved_shards.add(shard)
             case GenerationStarted():
                 self.checkpoints.check_generation(event)
+                self.counts["rewinds"] += event.is_rewind
             case CheckpointSaved():
                 self.checkpoints.check_saved_checkpoint(event)
 
@@ -179,14 +186,28 @@ class Oracle:
         """Call this after every poll."""
         if not isinstance(node := process.node, WorkerNode):
             self.observe_shards(process)
-        elif (
-            (control := node.control).first_step is not None
-            and control.assignment
-            and control.identity
-        ):
-            self.record_due_worker(
-                control.identity, control.assignment.generation, control.first_step
-            )
+            return
+        assignment, worker = node.control.assignment, node.control.identity
+        if not (assignment and worker):
+            return
+        if node.control.first_step is not None:
+            self.record_due_worker(worker, assignment.generation, node.control.first_step)
+        if self._worker_generations.get(worker.peer_id) == assignment.generation:
+            return
+        self._worker_generations[worker.peer_id] = assignment.generation
+        pushes, first_number = self._pushes[worker.peer_id], node.control.script_generation
+        for index, (number, batch, cells) in enumerate(list(pushes)):
+            is_undone = batch.step >= assignment.first_step
+            if is_undone and first_number <= number < assignment.generation:
+                pushes[index] = assignment.generation, batch, cells
+                self._expect_resent_batch(assignment.generation, batch, cells)
+
+    def _expect_resent_batch(self, number: int, batch: Batch, cells: list[Cell]) -> None:
+        """A worker that has survived a rewind owes each batch that the shards have undone."""
+        self.counts["resent_batches"] += 1
+        self._get_generation(number).counters.record_push(batch, cells)
+        self.record_read(number, batch.step, [batch.partition])
+        self.record_due_worker(batch.worker, number, batch.step + 1)
 
     def record_due_worker(self, worker: Peer, generation: int, step: int) -> None:
         self._get_generation(generation).batches.record_due_worker(worker, step)
@@ -194,30 +215,33 @@ class Oracle:
     def record_read(self, generation: int, step: int, partitions: list[int]) -> None:
         self._get_generation(generation).batches.record_read(step, partitions)
 
-    def record_push(
-        self, worker: Peer, start: StepStart, partition: int, cells: list[Cell]
-    ) -> None:
-        batch = Batch(worker, partition, start.step)
-        self._get_generation(start.generation).counters.record_push(batch, cells)
+    def record_push(self, generation: int, batch: Batch, cells: list[Cell]) -> None:
+        self._pushes[batch.worker.peer_id].append((generation, batch, cells))
+        self._get_generation(generation).counters.record_push(batch, cells)
 
     def check_pull(
         self,
         worker: Peer,
-        start: StepStart,
+        generations: range,
+        step: int,
         segment: int,
         rows: Ids,
         values: Values,
     ) -> None:
-        history = self._get_generation(start.generation).histories[segment]
-        if history.has_evicted(start.step):
+        histories = [
+            item.histories[segment] for key, item in self._generations.items() if key in generations
+        ]
+        if any(history.has_evicted(step) for history in histories):
             return
         self.counts["pulled_rows"] += len(rows)
         tolerance = EXACT_TOLERANCE if segment == DENSE_SEGMENT else self._row_tolerance
-        step = start.step
-        if stale_rows := history.find_stale_rows(rows, values, step, tolerance):
+        for history in histories:
+            is_stale = np.isin(rows, history.find_stale_rows(rows, values, step, tolerance))
+            rows, values = rows[is_stale], values[is_stale]
+        if len(rows):
             self._report_violation(
-                f"{worker.name} computed step {start.step} of generation {start.generation} with "
-                f"rows {stale_rows} of segment {segment}, whose values match no version from "
+                f"{worker.name} computed step {step} of generation {generations[-1]} with "
+                f"rows {rows.tolist()} of segment {segment}, whose values match no version from "
                 f"{step} on"
             )
 
@@ -261,10 +285,10 @@ class Oracle:
                 f"the job finished with saved step {saved_step} and shard versions "
                 f"{generation.versions}, expected {final_step}"
             )
-        generation.counters.check_unapplied_increments(set(self._finished_workers))
-        stop_step: float = saved_step
+        stop_step: float = math.inf
         for _, item in sorted(self._generations.items(), reverse=True):
-            item.counters.check_partial_batches(stop_step)
+            item.counters.check_unapplied_increments(set(self._finished_workers), stop_step)
+            item.counters.check_partial_batches(min(stop_step, saved_step))
             stop_step = min(stop_step, item.first_step)
         history = generation.histories[DENSE_SEGMENT]
         rows = np.arange(self.workload.options.weight_row_count)

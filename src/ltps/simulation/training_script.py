@@ -10,6 +10,7 @@ import numpy as np
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.worker.gradient import Gradient
 from ltps.link.interfaces import Peer
+from ltps.simulation.batch_oracle import Batch
 from ltps.simulation.oracle import Oracle
 from ltps.simulation.workload import EMBEDDING_SEGMENT, EMBEDDINGS, ROW_COUNTERS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
@@ -61,7 +62,8 @@ class TrainingScript:
         self._node.begin_step(self._handle_start, allows_pending_dense)
 
     def _handle_start(self, start: StepStart | None) -> None:
-        step = self._workload.options.sequential_step
+        step, assignment = self._workload.options.sequential_step, self._node.control.assignment
+        self._start_generation = assignment.generation if assignment else 0
         is_plain = start and not start.is_restore and start.step < self._stop_step
         if is_plain and (step is None or self._is_sequential):
             self._require_sequential_steps(start)
@@ -79,7 +81,18 @@ class TrainingScript:
         """Check those that the node has declared current."""
         node, ids = self._node, range(self._workload.options.weight_row_count)
         rows = np.array([row for row in ids if node.has_dense_rows(range(row, row + 1))], np.int64)
-        self._oracle.check_pull(self._identity, start, DENSE_SEGMENT, rows, start.dense[rows])
+        self._check_pull(start, DENSE_SEGMENT, rows, start.dense[rows])
+
+    def _check_pull(self, start: StepStart, segment: int, rows: Ids, values: Values) -> None:
+        """A rewind within the step may have followed some of its reads."""
+        generations = range(self._start_generation, self._get_generation(start) + 1)
+        self._oracle.check_pull(self._identity, generations, start.step, segment, rows, values)
+
+    def _get_generation(self, start: StepStart) -> int:
+        """Return the one that gets the step's gradient."""
+        assignment = self._node.control.assignment
+        is_current = assignment and not self._is_interrupted(start)
+        return assignment.generation if assignment and is_current else self._start_generation
 
     def _require_sequential_steps(self, start: StepStart | None) -> None:
         """The script changes its state at the end of the iteration of `sequential_step`."""
@@ -119,9 +132,11 @@ class TrainingScript:
             self._check_dense_rows(start)
         if start.needs_state:
             node.submit_state(self._capture_state())
+        if self._is_sequential:
+            node.submit_record(self._capture_state())
         self._partition = self._choose_partition(start.step)
         partitions = [self._identity.index, *self._substituted.pop(start.step)]
-        self._oracle.record_read(start.generation, start.step, partitions)
+        self._oracle.record_read(self._get_generation(start), start.step, partitions)
         ids = workload.select_lookup_ids(self._partition, start.step)
         node.pull_rows(EMBEDDINGS, ids, functools.partial(self._compute_step, start, ids))
         stop_step = min(self._config.job.step_count or self._stop_step, self._stop_step)
@@ -150,7 +165,7 @@ class TrainingScript:
 
     def _compute_step(self, start: StepStart, ids: Ids, values: Values) -> None:
         if values.any() or not self._is_interrupted(start):
-            self._oracle.check_pull(self._identity, start, EMBEDDING_SEGMENT, ids, values)
+            self._check_pull(start, EMBEDDING_SEGMENT, ids, values)
         options = self._workload.options
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
         lag_factor = options.lag_factors.get(self._identity.index, 1)
@@ -169,8 +184,7 @@ class TrainingScript:
         self._await_dense_rows(finish_forward_pass)
 
     def _is_interrupted(self, start: StepStart) -> bool:
-        assignment = self._node.control.assignment
-        return not (assignment and assignment.generation == start.generation)
+        return self._node.control.script_generation != start.generation
 
     def _push_gradient(self, start: StepStart, ids: Ids, now: float) -> None:
         workload = self._workload
@@ -179,7 +193,8 @@ class TrainingScript:
         is_finite = self._rng.random() >= workload.options.non_finite_probability
         is_flush = self._rng.random() < workload.options.flush_probability
         if is_finite:
-            self._oracle.record_push(self._identity, start, self._partition, cells)
+            batch = Batch(self._identity, self._partition, start.step)
+            self._oracle.record_push(self._get_generation(start), batch, cells)
         else:
             gradient.dense_values[0, 0] = np.nan
         if is_finite and self._weight_s:
@@ -203,7 +218,7 @@ class TrainingScript:
     def _end_step(self, start: StepStart, gradient: Gradient, is_flush: bool, now: float) -> None:
         workload = self._workload
         self._next_step = start.step + 1
-        self._oracle.record_due_worker(self._identity, start.generation, self._next_step)
+        self._oracle.record_due_worker(self._identity, self._get_generation(start), self._next_step)
         is_last = self._next_step >= self._stop_step and not workload.options.breaks_loop
         gradient = gradient.refuse_non_finite()
         # A first step has no interval from which `ltps verify` could subtract the waits.

@@ -84,7 +84,9 @@ class WorkerNode:
         self._data_plane: WorkerExchange | None = None
         self._steps: RetainedSteps
         """Exists with `_data_plane`."""
-        self.control.get_retained_steps = lambda: self._get_caller_data_plane() and self._steps
+        self.control.get_retained_steps = lambda: (
+            None if self.is_step_interrupted() else self._steps
+        )
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
         self._restored_step = 0
