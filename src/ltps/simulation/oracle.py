@@ -1,7 +1,7 @@
 """Checks the promises on the values that shards hold and workers receive."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
