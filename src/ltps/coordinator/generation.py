@@ -1,5 +1,6 @@
 """A running generation: its workers, and the failures that end it."""
 
+import math
 from collections import Counter
 
 from ltps.control import messages
@@ -17,6 +18,7 @@ from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
 _NO_CONTACT = "no contact with the coordinator within the failure timeout"
+_HOLD_TIMEOUT_COUNT = 2
 
 
 class RunningGeneration:
@@ -44,6 +46,7 @@ class RunningGeneration:
         self._change_number = 0
         self._unannounced_evictions: list[Peer] = []
         self._last_evictions: list[Peer] = []
+        self._hold_time = math.inf
         self._has_unreported_evictions = True
         """Whether a server has yet to say what it has accepted of an evicted worker."""
         self._acknowledgments: dict[Member, messages.AssignmentApplied] = {}
@@ -181,7 +184,7 @@ class RunningGeneration:
         if failure := self._cluster.partial_batches.failures.get(self.number):
             return failure
         if not self._sequential_steps.is_required:
-            return self._lost_relays.failure
+            return self._lost_relays.failure or self._find_succeeded_workers()
         if not (self.servers and self._workers):
             return None
         ready = self._cluster.get_ready_workers(self.servers)
@@ -191,6 +194,26 @@ class RunningGeneration:
         return self._sequential_steps.find_rollback_reason(
             self.number, ready, self.workers, self._initial_workers
         )
+
+    def _list_held_workers(self) -> list[Peer]:
+        """Return the lost workers of a stateless job whose eviction waits for their successors.
+
+        Only a rewind lets those train every batch, which a staleness bound of 0 calls for.
+        """
+        clock = self._cluster.clock
+        if self._cluster.config.sync.staleness_bound or not self.evicted_workers:
+            return []
+        lost = [peer for key, peer in self.workers.items() if key in self.evicted_workers]
+        lost = [peer for peer in lost if peer.index not in self._finish_steps]
+        self._hold_time = min(self._hold_time, clock.now) if lost else math.inf
+        return [] if clock.has_elapsed(self._hold_time, _HOLD_TIMEOUT_COUNT) else lost
+
+    def _find_succeeded_workers(self) -> str | None:
+        if not (lost := self._list_held_workers()):
+            return None
+        ready = {member.peer.index for member in self._cluster.get_ready_workers(self.servers)}
+        is_succeeded = self.servers and all(peer.index in ready for peer in lost)
+        return f"lost {format_names(peer.name for peer in lost)}" if is_succeeded else None
 
     def lacks_required_workers(self) -> bool:
         """Return whether no later step can be saved until a worker starts, or a rollback."""
@@ -253,7 +276,8 @@ class RunningGeneration:
             if key not in self.evicted_workers and self._retain_worker(peer, indexes)
         }
         self.evicted_workers |= encoder.peers.keys() - workers.keys()
-        if is_sequential := self._sequential_steps.is_required:
+        self._workers, is_sequential = encoder, self._sequential_steps.is_required
+        if is_fixed := is_sequential or bool(self._list_held_workers()):
             workers = encoder.peers
         members = self._membership.members
         self._lost_relays.record_workers(
@@ -267,7 +291,7 @@ class RunningGeneration:
         self.readers.set_acknowledgments(
             [] if self._unannounced_evictions else self._list_acknowledgments()
         )
-        if not is_sequential and self.get_final_step() is None:
+        if not is_fixed and self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
             encoder = DeltaEncoder(workers)

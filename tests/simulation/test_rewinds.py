@@ -1,0 +1,149 @@
+"""A lost process costs a pause: no survivor computes a step again, and no value changes."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from ltps.control.sequential_messages import BEFORE_FIRST_STEP
+from ltps.exchange.assignment import ExitCode
+from ltps.exchange.worker import retained_steps
+from ltps.exchange.worker.retained_steps import RetainedSteps
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Fault, WorkloadOptions
+from ltps.simulation.runner import Simulation
+from ltps.simulation.scenario import Scenario, create_config
+from ltps.simulation.workload import CountingWorkload
+
+STEP_COUNT = 48
+FAULT_STEP = 21
+EXACT = {"sync.staleness_bound": 0, "sync.loss_limit": 0}
+SETTINGS = {
+    "job.step_count": STEP_COUNT,
+    "cluster.worker_count": 6,
+    "cluster.server_count": 3,
+    "checkpoint.interval_s": 1000,
+    "transport.host_relay": True,
+}
+TARGETS = ["worker:2", "relay:2", "server:1", "site:c"]
+
+
+@pytest.fixture(autouse=True)
+def use_reproducible_gradients(monkeypatch):
+    """Each process computes the same one for a batch, and their sums depend on the order."""
+    compute_gradient = CountingWorkload.compute_gradient
+
+    def compute_from_batch(self, cells, ids, rng):
+        rng = np.random.default_rng([*cells[0], *ids])
+        gradient = compute_gradient(self, cells, ids, rng)
+        for values in gradient.dense_values[:-1], gradient.tables["embeddings"][1]:
+            values *= rng.lognormal(size=values.shape)
+        return gradient
+
+    monkeypatch.setattr(CountingWorkload, "compute_gradient", compute_from_batch)
+
+
+def create_simulation(settings=EXACT, is_sequential=True, faults=(), seed=0, loss=0.0, **options):
+    step = BEFORE_FIRST_STEP if is_sequential else None
+    workload = WorkloadOptions(sequential_step=step, weight_gradient_fraction=0.3, **options)
+    rules = [FaultRule(drop=loss)] if loss else []
+    config = create_config(SETTINGS | settings)
+    return Simulation(Scenario(seed, config, workload, rules, list(faults)))
+
+
+def inject_fault(simulation, fault, delay_s=0.0, step=FAULT_STEP):
+    simulation.run_until_version(step)
+    end_time = simulation.scheduler.now + delay_s
+    simulation.scheduler.run_until(lambda: simulation.scheduler.now >= end_time, 1)
+    simulation.faults.inject_fault(fault)
+    return simulation
+
+
+def run_to_end(simulation):
+    """Return the result and the final values."""
+    simulation.run_until_version(STEP_COUNT - 1)
+    servers = [slot for slot in simulation.cluster.select_slots("server") if slot.process]
+    planes = [slot.process.node.data_plane for slot in servers]
+    states = [state for plane in planes if plane for state in plane.states.values()]
+    result = simulation.run()
+    assert not result.violations and result.outcome.exit_code == ExitCode.FINISHED
+    return result, {
+        (segment, row): values.tobytes()
+        for state in states
+        for segment in range(3)
+        for row, values in zip(ids := state.list_ids(segment), state.read_rows(segment, ids))
+    }
+
+
+def list_recoveries(result):
+    return result.get_records("generation_started")[1:]
+
+
+def check_single_rewind(result):
+    [started] = list_recoveries(result)
+    assert started.get("is_rewind"), started
+    for index in set(range(6)).difference(started.get("successors", ())):
+        steps = result.get_records("worker_step", node=f"worker:{index}")
+        assert [item["step"] for item in steps if not item.get("is_resent")] == sorted(
+            {item["step"] for item in steps if not item.get("is_resent")}
+        )
+        assert {item["step"] for item in steps} == set(range(STEP_COUNT))
+    assert not result.get_records("batches_skipped")
+    return started
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+@pytest.mark.parametrize("target", TARGETS)
+@pytest.mark.parametrize("delay_s", [0, 0.02, 0.04, 0.052])
+def test_rewind_changes_no_bit_of_the_model(target, is_sequential, delay_s):
+    options = {"is_sequential": is_sequential, "needs_complete_steps": True}
+    _, expected = run_to_end(create_simulation(**options))
+    simulation = inject_fault(create_simulation(**options), Fault("kill", target, 0.3), delay_s)
+    result, values = run_to_end(simulation)
+    assert check_single_rewind(result)["first_step"] > 0
+    assert values == expected
+
+
+@pytest.mark.parametrize(("target", "seed"), list(itertools.product(TARGETS, range(3))))
+def test_rewind_applies_each_gradient_once_although_buckets_close_early(target, seed):
+    settings = {"sync.loss_limit": 0.5, "sync.step_deadline_ms": 150}
+    simulation = create_simulation(settings, seed=seed, loss=0.1, straggler_probability=0.05)
+    result, _ = run_to_end(inject_fault(simulation, Fault("kill", target, 0.3), 0.01 * seed))
+    check_single_rewind(result)
+    assert result.counts["estimates"] or result.get_records("step_closed", hop="relay")
+    assert result.counts["resent_batches"]
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.002, 0.01, 0.05, 0.2])
+@pytest.mark.parametrize("second_target", ["worker:2", "worker:5", "server:2", "coordinator"])
+@pytest.mark.parametrize("first_target", ["worker:2", "server:1"])
+def test_failure_during_a_rewind_changes_no_bit(first_target, second_target, delay_s):
+    _, expected = run_to_end(create_simulation(needs_complete_steps=True))
+    trigger = "generation_started" if delay_s != 0.01 else "node_joined"
+    second = Fault("kill", second_target, 0.3, delay_s, trigger)
+    simulation = create_simulation(faults=[second], needs_complete_steps=True)
+    result, values = run_to_end(inject_fault(simulation, Fault("kill", first_target, 0.3)))
+    assert len(result.injected_faults) == 2 and values == expected
+
+
+def test_oracle_finds_a_gradient_that_is_not_resent(monkeypatch):
+    continue_in = RetainedSteps.continue_in
+
+    def drop_dense_gradients(self, exchange):
+        continue_in(self, exchange)
+        for push in self._pushes:
+            push.gradient.dense_values[:] = 0
+
+    monkeypatch.setattr(RetainedSteps, "continue_in", drop_dense_gradients)
+    simulation = inject_fault(create_simulation(), Fault("kill", "worker:2", 0.3), 0.02)
+    assert any("was never applied" in item for item in simulation.run().violations)
+
+
+def test_job_with_large_gradients_rolls_back_and_says_why(monkeypatch):
+    monkeypatch.setattr(retained_steps, "STEP_BYTE_LIMIT", 0)
+    _, expected = run_to_end(create_simulation())
+    simulation = inject_fault(create_simulation(), Fault("kill", "worker:2", 0.3), 0.02)
+    result, values = run_to_end(simulation)
+    [started] = list_recoveries(result)
+    assert started["first_step"] == 0 and "keeps no gradient of more" in started["rollback_cause"]
+    assert values == expected
