@@ -247,7 +247,7 @@ class Simulation:
     def _may_roll_back(self, reason: str) -> bool:
         """A lost coordinator causes none by itself, nor does a short outage.
 
-        A lost stateless worker causes one only by a partial batch.
+        A lost stateless worker causes one only by a partial batch, or at a staleness bound of 0.
         Faults that ended well before the previous generation started do not count.
         """
         failure_timeout_s = self.scenario.config.cluster.failure_timeout_s
@@ -256,6 +256,7 @@ class Simulation:
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
         # A new leader does not know why its predecessor began a recovery.
         is_inherited = reason == "coordinator restart" and self._drop_time > self._generation_time
+        is_sequential |= not self.scenario.config.sync.staleness_bound
         needs_workers = is_sequential or is_inherited or reason.endswith(PARTIAL_BATCH_REASON)
         roles = ("server", "worker", "relay") if needs_workers else ("server",)
         if self._may_have_lost_relay(faults):

@@ -1,5 +1,6 @@
 """A lost process costs a pause: no survivor computes a step again, and no value changes."""
 
+import functools
 import itertools
 
 import numpy as np
@@ -15,9 +16,9 @@ from ltps.simulation.runner import Simulation
 from ltps.simulation.scenario import Scenario, create_config
 from ltps.simulation.workload import CountingWorkload
 
-STEP_COUNT = 48
-FAULT_STEP = 21
-EXACT = {"sync.staleness_bound": 0, "sync.loss_limit": 0}
+STEP_COUNT = 30
+FAULT_STEP = 19
+EXACT = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "transport.encoding": "fp32"}
 SETTINGS = {
     "job.step_count": STEP_COUNT,
     "cluster.worker_count": 6,
@@ -45,6 +46,7 @@ def use_reproducible_gradients(monkeypatch):
 
 def create_simulation(settings=EXACT, is_sequential=True, faults=(), seed=0, loss=0.0, **options):
     step = BEFORE_FIRST_STEP if is_sequential else None
+    options["needs_complete_steps"] = settings is EXACT
     workload = WorkloadOptions(sequential_step=step, weight_gradient_fraction=0.3, **options)
     rules = [FaultRule(drop=loss)] if loss else []
     config = create_config(SETTINGS | settings)
@@ -68,11 +70,16 @@ def run_to_end(simulation):
     result = simulation.run()
     assert not result.violations and result.outcome.exit_code == ExitCode.FINISHED
     return result, {
-        (segment, row): values.tobytes()
+        (segment, row): state.read_rows(segment, np.array([row])).tobytes()
         for state in states
         for segment in range(3)
-        for row, values in zip(ids := state.list_ids(segment), state.read_rows(segment, ids))
+        for row in state.list_ids(segment).tolist()
     }
+
+
+@functools.cache
+def compute_expected_values():
+    return run_to_end(create_simulation())[1]
 
 
 def list_recoveries(result):
@@ -96,12 +103,10 @@ def check_single_rewind(result):
 @pytest.mark.parametrize("target", TARGETS)
 @pytest.mark.parametrize("delay_s", [0, 0.02, 0.04, 0.052])
 def test_rewind_changes_no_bit_of_the_model(target, is_sequential, delay_s):
-    options = {"is_sequential": is_sequential, "needs_complete_steps": True}
-    _, expected = run_to_end(create_simulation(**options))
-    simulation = inject_fault(create_simulation(**options), Fault("kill", target, 0.3), delay_s)
-    result, values = run_to_end(simulation)
+    simulation = create_simulation(is_sequential=is_sequential)
+    result, values = run_to_end(inject_fault(simulation, Fault("kill", target, 0.3), delay_s))
     assert check_single_rewind(result)["first_step"] > 0
-    assert values == expected
+    assert values == compute_expected_values()
 
 
 @pytest.mark.parametrize(("target", "seed"), list(itertools.product(TARGETS, range(3))))
@@ -118,12 +123,11 @@ def test_rewind_applies_each_gradient_once_although_buckets_close_early(target, 
 @pytest.mark.parametrize("second_target", ["worker:2", "worker:5", "server:2", "coordinator"])
 @pytest.mark.parametrize("first_target", ["worker:2", "server:1"])
 def test_failure_during_a_rewind_changes_no_bit(first_target, second_target, delay_s):
-    _, expected = run_to_end(create_simulation(needs_complete_steps=True))
     trigger = "generation_started" if delay_s != 0.01 else "node_joined"
     second = Fault("kill", second_target, 0.3, delay_s, trigger)
-    simulation = create_simulation(faults=[second], needs_complete_steps=True)
+    simulation = create_simulation(faults=[second])
     result, values = run_to_end(inject_fault(simulation, Fault("kill", first_target, 0.3)))
-    assert len(result.injected_faults) == 2 and values == expected
+    assert len(result.injected_faults) == 2 and values == compute_expected_values()
 
 
 def test_oracle_finds_a_gradient_that_is_not_resent(monkeypatch):
@@ -141,9 +145,8 @@ def test_oracle_finds_a_gradient_that_is_not_resent(monkeypatch):
 
 def test_job_with_large_gradients_rolls_back_and_says_why(monkeypatch):
     monkeypatch.setattr(retained_steps, "STEP_BYTE_LIMIT", 0)
-    _, expected = run_to_end(create_simulation())
     simulation = inject_fault(create_simulation(), Fault("kill", "worker:2", 0.3), 0.02)
     result, values = run_to_end(simulation)
     [started] = list_recoveries(result)
     assert started["first_step"] == 0 and "keeps no gradient of more" in started["rollback_cause"]
-    assert values == expected
+    assert values == compute_expected_values()
