@@ -151,7 +151,10 @@ def _generate_events(
         yield 0, control.ProcessStarted(2**22, f"{role}-host-{index}", "/data")
         if role == "coordinator":
             config = load_config("full").model_dump(mode="json")
-            yield 0, control.JobStarted(config | {"job": config["job"] | {"step_count": step_count}})
+            yield (
+                0,
+                control.JobStarted(config | {"job": config["job"] | {"step_count": step_count}}),
+            )
             yield 0, control.GenerationStarted(1, 0, None, "start", list(range(HOST_COUNT)))
     for step in steps:
         for event in _generate_step(role, index, site, step):

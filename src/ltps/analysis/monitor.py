@@ -12,6 +12,7 @@ from rich.console import Console
 from rich.live import Live
 
 from ltps.analysis import terminal
+from ltps.analysis.background_verification import BackgroundVerification
 from ltps.analysis.bias import BiasFinding
 from ltps.analysis.degraded_links import describe_degraded_links
 from ltps.analysis.prometheus import MetricsServer
@@ -78,6 +79,8 @@ class JobMonitor:
         self._reported_saved_step = self._summary.saved_step
         self._reported_metric_counts = {s: len(v) for s, v in self._summary.evaluations.items()}
 
+        self._verification = BackgroundVerification(output_directory, self._count_events())
+
         self._metrics_server: MetricsServer | None = None
         host, port = config.metrics.host, config.metrics.port
         with self._warn_on_error(f"serve metrics on metrics.host = {host}, metrics.port = {port}"):
@@ -98,6 +101,7 @@ class JobMonitor:
             ("bias", 1.0, 60.0, self._update_findings),
             ("links", 1.0, 1.0, self._report_degraded_links),
             ("summary", 10.0, 60.0, self._save_summary),
+            ("verification", 1.0, 1.0, self._poll_verification),
             ("status", 0.0, MAX_STATUS_AGE_S / 2, self._update_status),
         ):
             if (start_time := time.monotonic()) >= self._due_times.get(name, 0):
@@ -109,6 +113,8 @@ class JobMonitor:
 
     def close(self) -> None:
         """Read the remaining events and print the final summary."""
+        with self._warn_on_error("stop verifying the logs"):
+            self._verification.close()
         self._observe_records(self._follower.iterate_to_end())
         self._summary.count_slow_steps()
         if self._live:
@@ -154,6 +160,13 @@ class JobMonitor:
     def _print_warnings(self, messages: list[str]) -> None:
         for message in terminal.truncate_items(messages):
             self._console.print(terminal.render_warning(message), soft_wrap=True)
+
+    def _count_events(self) -> int:
+        return sum(self._summary.get_positions().values())
+
+    def _poll_verification(self) -> None:
+        with self._warn_on_error("verify the logs now, so `ltps report` may take longer"):
+            self._verification.poll(self._count_events())
 
     def _save_summary(self) -> None:
         with self._warn_on_error("save the summary"):

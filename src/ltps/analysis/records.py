@@ -49,6 +49,10 @@ class Header(msgspec.Struct):
         return self.event == "log_closed"
 
 
+_HEADER_DECODER = msgspec.json.Decoder(Header)
+_EVENT_DECODERS = {tag: msgspec.json.Decoder(value) for tag, value in _EVENT_TYPES.items()}
+
+
 def parse_record(record: Mapping[str, Any]) -> tuple[Header, Event | None]:
     """Return the header and the event, which is None if its type is unknown.
 
@@ -57,6 +61,13 @@ def parse_record(record: Mapping[str, Any]) -> tuple[Header, Event | None]:
     header = msgspec.convert(record, Header)
     event_type = _EVENT_TYPES.get(header.event)
     return header, msgspec.convert(record, event_type) if event_type else None
+
+
+def parse_line(line: bytes) -> tuple[Header, Event | None]:
+    """Like `parse_record`, but faster. Raises msgspec.DecodeError or UnicodeDecodeError."""
+    header = _HEADER_DECODER.decode(line)
+    decoder = _EVENT_DECODERS.get(header.event)
+    return header, decoder.decode(line) if decoder else None
 
 
 def require_logs(output_directory: Path) -> None:

@@ -16,14 +16,14 @@ from ltps.analysis.status import has_live_process
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.summary_file import load_summary
 from ltps.analysis.terminal import truncate_items
-from ltps.analysis.verification import VerificationResult, verify_records
+from ltps.analysis.verification import VerificationResult
+from ltps.analysis.verification.incremental import verify_directory
 from ltps.checkpoint.format import FAILURE_KEY
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
 from ltps.cli.options import parse_path
 from ltps.config.loading import ConfigError
 from ltps.launcher.directories import MODEL_FILE_NAME
 from ltps.launcher.run_trace import COORDINATOR_DIRECTORY_NAME
-from ltps.logs.event_log import read_events
 from ltps.tensors.safetensors_header import InvalidHeaderError, read_header
 
 PIPED_WIDTH = 160
@@ -56,7 +56,7 @@ def write_report(
     if phases:
         _print_phases(output_directory, summary, as_json)
         return
-    verification = verify_records(read_events(output_directory)) if verify else None
+    verification = verify_directory(output_directory) if verify else None
     best = read_best_checkpoint(output_directory)
     report = build_report(summary, has_live_process(summary), verification, best)
     report.phases = build_phase_table(output_directory, summary)

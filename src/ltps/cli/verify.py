@@ -1,23 +1,31 @@
 """`ltps verify`."""
 
+from typing import Annotated
+
 import typer
 
 from ltps.analysis.records import require_logs
-from ltps.analysis.verification import VerificationExitCode, VerificationResult, verify_records
+from ltps.analysis.verification import VerificationExitCode, VerificationResult
+from ltps.analysis.verification.incremental import verify_directory
 from ltps.cli.log_commands import JsonOption, OutputDirectoryArgument, print_json, print_line
-from ltps.logs.event_log import read_events
 
 _STATUS_COLORS = {"passed": "green", "violated": "red"}
 
 
-def verify_logs(output_directory: OutputDirectoryArgument, as_json: JsonOption = False) -> None:
+def verify_logs(
+    output_directory: OutputDirectoryArgument,
+    as_json: JsonOption = False,
+    is_from_scratch: Annotated[
+        bool, typer.Option("--from-scratch", help="Ignore what was checked while the job ran.")
+    ] = False,
+) -> None:
     """Check a job's logs against the promises.
 
     Exits with 1 on a violation, with 2 if the logs are insufficient for a result, and with 3 if
     steps missed the deadline while its assumptions did not hold.
     """
     require_logs(output_directory)
-    result = verify_records(read_events(output_directory))
+    result = verify_directory(output_directory, is_from_scratch)
     if as_json:
         print_json(result)
     else:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from ltps.analysis.status import STATUS_FILE_NAME
 from ltps.analysis.summary_file import SUMMARY_FILE_NAME
+from ltps.analysis.verification.incremental import STATE_FILE_NAME
 from ltps.checkpoint.discovery import (
     BEST_DIRECTORY_PREFIX,
     COLLECTED_STORE_NAME,
@@ -95,7 +96,7 @@ def remove_results(output_directory: Path) -> None:
             remove_checkpoint_copy(path)
         else:  # The link's target may be another run's.
             path.unlink()
-    for name in SUMMARY_FILE_NAME, STATUS_FILE_NAME:
+    for name in SUMMARY_FILE_NAME, STATUS_FILE_NAME, STATE_FILE_NAME:
         (output_directory / name).unlink(missing_ok=True)
     for path in output_directory.glob("tensorboard/*"):
         if _SCALAR_FILE_PATTERN.fullmatch(path.name):

@@ -332,8 +332,7 @@ class DeadlineMiss(MissWindow):
         """Return the milliseconds for which each peer did not answer although it was running."""
         outages = [
             outage
-            for evidence in self._window.values()
-            for outage in evidence.outages
+            for outage in self._outages
             if outage.duration_ms is not None
             or (outage.peer not in lost_nodes and outage.observer.node not in lost_nodes)
         ]
@@ -353,8 +352,8 @@ class DeadlineMiss(MissWindow):
         """Its lost chunks show no loss rate. A sender logs it after `step`, or before."""
         return any(
             outage.datagram_count >= MIN_TOTAL_OUTAGE_COUNT
-            for evidence in filter(None, map(self._evidence.steps.get, (step, step + 1)))
-            for outage in evidence.outages
+            for index in (step, step + 1)
+            for outage in self._evidence.step_outages.get(index, ())
         )
 
     def _iterate_network_faults(self) -> Iterator[tuple[float, str]]:
@@ -365,9 +364,11 @@ class DeadlineMiss(MissWindow):
         sent_count = sum(evidence.sent_count for evidence in received)
         total_loss = describe_excess_loss(lost_count, sent_count, "over all links")
         sent_losses = dict.fromkeys(item for evidence in window for item in evidence.sent_losses)
+        sites = {log.node: log.header.site for log in self._history.logs.values()}
+        overflows = self._evidence.overflows
         losses = (
             *(evidence.excess_loss for evidence in received),
-            *(item.measure_excess(self._evidence.overflows[item.site]) for item in sent_losses),
+            *(item.measure_excess(overflows[item.site], sites) for item in sent_losses),
             total_loss,
         )
         if significant := [item for item in losses if item.log_likelihood_ratio > self._min_ratio]:

@@ -83,6 +83,16 @@ class _Sender:
     """The sender stopped with messages in flight, so it undercounts the accepted chunks."""
 
 
+class _Receivers(dict[tuple[ProcessLog, int], _Receiver]):
+    def __missing__(self, key: tuple[ProcessLog, int]) -> _Receiver:
+        return self.setdefault(key, _Receiver())
+
+
+class _Senders(dict[tuple[ProcessLog, int | None], _Sender]):
+    def __missing__(self, key: tuple[ProcessLog, int | None]) -> _Sender:
+        return self.setdefault(key, _Sender())
+
+
 class AtMostOnceCheck(PromiseCheck):
     number = 1
     title = "At most once"
@@ -97,12 +107,8 @@ class AtMostOnceCheck(PromiseCheck):
         self._dropped_worker_ids: dict[int, set[str]] = defaultdict(set)
         """By generation."""
         # Both are indexed by generation, then by log and shard.
-        self._receivers: dict[int, dict[tuple[ProcessLog, int], _Receiver]] = defaultdict(
-            lambda: defaultdict(_Receiver)
-        )
-        self._senders: dict[int, dict[tuple[ProcessLog, int | None], _Sender]] = defaultdict(
-            lambda: defaultdict(_Sender)
-        )
+        self._receivers: dict[int, _Receivers] = defaultdict(_Receivers)
+        self._senders: dict[int, _Senders] = defaultdict(_Senders)
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, WorkerStep):
@@ -246,7 +252,8 @@ class AtMostOnceCheck(PromiseCheck):
         receivers = self._receivers[generation]
         for receiver in receivers.values():
             receiver.archive_steps(float("inf"))
-        for (log, shard), (other_log, other_shard) in combinations(receivers, 2):
+        keys = sorted(receivers, key=lambda key: (key[0].node, key[0].header.incarnation, key[1]))
+        for (log, shard), (other_log, other_shard) in combinations(keys, 2):
             key, other = (generation, max(shard, other_shard)), receivers[other_log, other_shard]
             masks = self._find_exclusive_senders(generation, (log, shard), (other_log, other_shard))
             if not any(masks.values()):

@@ -1,5 +1,7 @@
 """The base class and the result of one promise's check."""
 
+import bisect
+import math
 from abc import ABC, abstractmethod
 from typing import ClassVar, Literal
 
@@ -37,7 +39,7 @@ class PromiseCheck(ABC):
         self.history = history
         self.checked_event_count = 0
         self.notes: list[str] = []
-        self._violations: list[str] = []
+        self._violations: list[tuple[tuple[float, str], str]] = []
         self._violation_count = 0
 
     @abstractmethod
@@ -49,8 +51,11 @@ class PromiseCheck(ABC):
 
     def add_violation(self, description: str) -> None:
         self._violation_count += 1
-        if len(self._violations) < MAX_LISTED_VIOLATION_COUNT:
-            self._violations.append(description)
+        # The list must not depend on the order in which the logs were read.
+        header = self.history.checked_header
+        position = (header.time, header.incarnation) if header else (math.inf, "")
+        bisect.insort(self._violations, (position, description), key=lambda item: item[0])
+        del self._violations[MAX_LISTED_VIOLATION_COUNT:]
 
     def get_status(self) -> PromiseStatus:
         """Return the status that applies if there is no violation."""
@@ -63,7 +68,7 @@ class PromiseCheck(ABC):
             "violated" if self._violation_count else self.get_status(),
             self.checked_event_count,
             self._violation_count,
-            self._violations,
+            [description for _, description in self._violations],
             self.notes,
         )
 

@@ -51,7 +51,8 @@ class CheckpointCheck(PromiseCheck):
         )
         """The checksum and the first write, by (generation, step, part) and store id."""
         self._starts: list[tuple[GenerationStarted, _Timestamp]] = []
-        self._store_nodes: dict[str, str] = {}
+        self._store_nodes: dict[str, tuple[float, str]] = {}
+        """The time and the node of each store's last write."""
         self._restored: list[ShardRestored] = []
         self._torn_captures: list[ShardCaptured] = []
         self._saved_steps: dict[ProcessLog, int] = {}
@@ -62,7 +63,10 @@ class CheckpointCheck(PromiseCheck):
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
         if isinstance(event, PartStored):
-            self._store_nodes[event.store_id] = log.node
+            writer = log.header.time, log.node
+            self._store_nodes[event.store_id] = max(
+                self._store_nodes.get(event.store_id, writer), writer
+            )
             stores = self._parts[event.generation, event.step, event.part]
             timestamp = _Timestamp(log, log.header.time, log.header.monotonic)
             if event.store_id not in stores or stores[event.store_id][1].time > timestamp.time:
@@ -140,7 +144,7 @@ class CheckpointCheck(PromiseCheck):
                             continue
                         if written.monotonic <= timestamp.monotonic:
                             continue
-                    node = self._store_nodes.get(store)
+                    _, node = self._store_nodes.get(store, (0.0, None))
                     if node in incomplete_nodes or (
                         node is None
                         and (incomplete_nodes or self._lacks_server_log(saved.generation))

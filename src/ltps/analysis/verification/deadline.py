@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from ltps.analysis.restore_discards import RestoreDiscards
@@ -21,6 +22,7 @@ from ltps.analysis.verification.check import (
 from ltps.analysis.verification.evidence import EvidenceCollector
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.miss_window import EarlierMiss
+from ltps.analysis.verification.step_table import StepTable
 from ltps.logs.base import Event
 from ltps.logs.control_events import GenerationStarted, ShardActivated
 from ltps.logs.exchange_events import (
@@ -35,8 +37,11 @@ from ltps.logs.exchange_events import (
 
 MAX_LISTED_MISS_COUNT = 5
 """For each kind of cause."""
-_Source = tuple[ProcessLog, int | None, int]
-"""A log, its shard unless it is a worker's, and a generation."""
+_Source = tuple[str, int]
+"""A log's incarnation, and its shard or -1 for a worker."""
+
+
+_EarlierMisses = dict[_Source, dict[int, EarlierMiss]]
 
 
 class _Miss(NamedTuple):
@@ -56,9 +61,10 @@ class DeadlineCheck(PromiseCheck):
         self._miss_status: PromiseStatus | None = None
         self._restore_discards = RestoreDiscards()
         self._has_deadline = False
-        self._misses: dict[tuple[int, int], list[_Miss]] = defaultdict(list)
-        """By generation and step."""
-        self._earlier_misses: dict[_Source, dict[int, EarlierMiss]] = defaultdict(dict)
+        self._misses: dict[int, StepTable[list[_Miss]]] = {}
+        """By generation."""
+        self._late_aggregators: list[tuple[int, str]] = []
+        """Each generation and violation, unless a placement change has started that aggregator."""
         self._unhealthy_miss_counts: Counter[str] = Counter()
         self._last_steps: dict[tuple[ProcessLog, int, str, int], tuple[int, int]] = {}
         """The last closed step and the missing event count, by log, generation, hop and shard."""
@@ -114,9 +120,11 @@ class DeadlineCheck(PromiseCheck):
             return
         if math.isfinite(own_delay_ms):
             excess_ms = event.interval_ms - deadline_ms - own_delay_ms
-            source = log, event.shard if isinstance(event, StepClosed) else None, event.generation
+            source = log.header.incarnation, event.shard if isinstance(event, StepClosed) else -1
             miss = _Miss(max(excess_ms, 0), event.interval_ms, source)
-            self._misses[event.generation, event.step].append(miss)
+            if event.generation not in self._misses:
+                self._misses[event.generation] = StepTable(list, self.history.open_blocks)
+            self._misses[event.generation][event.step].append(miss)
         else:
             self._unhealthy_miss_counts[log.node] += 1
 
@@ -129,18 +137,19 @@ class DeadlineCheck(PromiseCheck):
                 f"{event.missing_fraction:.2%}, but its counts give {fraction:.2%}"
             )
         key = (log, event.generation, event.hop, event.shard)
-        started = self.history.generations.get(event.generation)
-        is_rerouted = event.generation in self.history.rerouted_generations
-        if event.hop != "shard" and (is_rerouted or event.hop != "aggregator"):
-            started = None  # A relay or a rerouted aggregator can start at any step.
+        # A relay can start at any step.
+        started = None if event.hop == "relay" else self.history.generations.get(event.generation)
+        is_new_aggregator = event.hop == "aggregator" and key not in self._last_steps
         initial = ((started.first_step if started else event.step) - 1, 0)
         last_step, missing_event_count = self._last_steps.get(key, initial)
         self._last_steps[key] = (event.step, log.missing_event_count)
         if event.step > last_step + 1 and missing_event_count == log.missing_event_count:
-            self.add_violation(
-                f"{describe_step(log, event)}: no missing fraction was logged for step "
-                f"{last_step + 1}"
-            )
+            problem = f"no missing fraction was logged for step {last_step + 1}"
+            description = f"{describe_step(log, event)}: {problem}"
+            if is_new_aggregator:
+                self._late_aggregators.append((event.generation, description))
+            else:
+                self.add_violation(description)
 
     def _check_account(
         self, log: ProcessLog, generation: int, shard: int | None, account: GradientAccount
@@ -160,35 +169,48 @@ class DeadlineCheck(PromiseCheck):
                 f"but logged a reason for {logged_count}"
             )
 
-    def _diagnose_step(self, version: tuple[int, int]) -> tuple[_Miss, Diagnosis]:
+    def _iterate_diagnoses(self) -> Iterator[tuple[tuple[int, int], _Miss, Diagnosis]]:
+        for generation, table in sorted(self._misses.items()):
+            bound = self.history.get_settings(generation).sync.staleness_bound
+            distance = 4 * (bound + self._evidence.generations[generation].max_staleness + 2)
+            earlier: _EarlierMisses = defaultdict(dict)
+            for step, misses in table.pop_items():
+                yield (generation, step), *self._diagnose_step((generation, step), misses, earlier)
+                for steps in (earlier[miss.source] for miss in misses):
+                    while (oldest_step := next(iter(steps))) < step - distance:
+                        del steps[oldest_step]
+
+    def _diagnose_step(
+        self, version: tuple[int, int], misses: list[_Miss], earlier: _EarlierMisses
+    ) -> tuple[_Miss, Diagnosis]:
         """Judge the longest miss, and the longest of a source that also missed just before."""
-        (generation, step), misses = version, self._misses[version]
+        generation, step = version
         evidence = self._evidence.generations[generation]
         steps = range(step - 2 * evidence.max_staleness - 4, step)
-        repeated = [item for item in misses if self._earlier_misses[item.source].keys() & steps]
+        repeated = [item for item in misses if earlier[item.source].keys() & steps]
         results = []
-        for miss in dict.fromkeys(
-            max(items, key=lambda item: item[:2]) for items in (misses, repeated) if items
-        ):
-            diagnosis = Diagnosis("explained", f"{SLOW_WORKERS}: {miss.source[0].node} itself")
+        for miss in dict.fromkeys(max(items) for items in (misses, repeated) if items):
+            node = self.history.logs[miss.source[0]].node
+            diagnosis = Diagnosis("explained", f"{SLOW_WORKERS}: {node} itself")
             if miss.excess_ms:
-                earlier_misses = self._earlier_misses[miss.source]
+                earlier_misses = earlier[miss.source]
                 diagnosis = DeadlineMiss(
                     self.history, evidence, version, miss.excess_ms, earlier_misses
                 ).find_cause()
             results.append((miss, diagnosis))
         for miss in misses:
             alternatives_ms = results[0][1].alternatives_ms
-            self._earlier_misses[miss.source][step] = EarlierMiss(miss.excess_ms, alternatives_ms)
+            earlier[miss.source][step] = EarlierMiss(miss.excess_ms, alternatives_ms)
         return next((item for item in results if item[1].result == "violation"), results[0])
 
     def check_across_logs(self) -> None:
         miss_counts: Counter[str] = Counter()
         examples = defaultdict(list)
-        for generation, step in sorted(self._misses):
-            (_, interval_ms, (log, *_)), (result, cause, _) = self._diagnose_step(
-                (generation, step)
-            )
+        for generation, description in sorted(self._late_aggregators):
+            if generation not in self.history.rerouted_generations:
+                self.add_violation(description)
+        for (generation, step), longest, (result, cause, _) in self._iterate_diagnoses():
+            log, interval_ms = self.history.logs[longest.source[0]], longest.interval_ms
             miss = f"generation {generation}, step {step} took {interval_ms:.0f} ms on {log.node}"
             if result == "violation":
                 deadline_ms = self.history.get_settings(generation).sync.step_deadline_ms

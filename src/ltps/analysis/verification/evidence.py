@@ -3,8 +3,10 @@
 Evidence is indexed by generation and step, never by wall-clock time.
 """
 
+import bisect
 import math
 import statistics
+from array import array
 from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -30,6 +32,7 @@ from ltps.analysis.verification.path_faults import (
     find_path_fault,
     iterate_excess_losses,
 )
+from ltps.analysis.verification.step_table import OpenBlocks, StepTable
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     PlacementChanged,
@@ -103,7 +106,6 @@ class StepEvidence:
     excess_loss: ExcessLoss = NO_EXCESS_LOSS
     """That with the highest log-likelihood ratio of any link."""
     sent_losses: tuple[SentLoss, ...] = ()
-    outages: tuple[Outage, ...] = ()
 
 
 @dataclass
@@ -133,13 +135,14 @@ class Participation:
 
 
 class GenerationEvidence:
-    def __init__(self, outages: OutageEvidence) -> None:
+    def __init__(self, outages: OutageEvidence, open_blocks: OpenBlocks) -> None:
         self.outages = outages
-        self.omitted_steps: dict[str, set[int]] = defaultdict(set)
-        """By sender: the steps that any hop closed without it."""
+        self.step_outages: dict[int, list[Outage]] = defaultdict(list)
+        self.omitted_steps: dict[str, array[int]] = {}
+        """By sender: the steps that any hop closed without it, in order."""
         self.new_route_steps: set[int] = set()
         """Those in which a hop may have had a sender that another hop served before."""
-        self.steps: dict[int, StepEvidence] = defaultdict(StepEvidence)
+        self.steps = StepTable(StepEvidence, open_blocks)
         self.participations: dict[ProcessLog, Participation] = defaultdict(Participation)
         self.overflows: dict[str, list[Overflow]] = defaultdict(list)
         """By site."""
@@ -150,6 +153,11 @@ class GenerationEvidence:
         self.reader_change_steps: set[int] = set()
         self._reader_changes: dict[ProcessLog, tuple[ReadersChanged, float]] = {}
         """Each coordinator's last one, and its time."""
+
+    def add_omitted_step(self, sender: str, step: int) -> None:
+        steps = self.omitted_steps.setdefault(sender, array("q"))
+        if (index := bisect.bisect_left(steps, step)) == len(steps) or steps[index] != step:
+            steps.insert(index, step)
 
     def add_leader_pause(self, log: ProcessLog, duration_ms: float) -> None:
         if (change := self._reader_changes.get(log)) and not change[0].is_waiting:
@@ -164,13 +172,20 @@ class GenerationEvidence:
         self._reader_changes[log] = event, log.header.monotonic
 
 
+class _Generations(dict[int, GenerationEvidence]):
+    def __init__(self, outages: OutageEvidence, open_blocks: OpenBlocks) -> None:
+        super().__init__()
+        self._arguments = outages, open_blocks
+
+    def __missing__(self, generation: int) -> GenerationEvidence:
+        return self.setdefault(generation, GenerationEvidence(*self._arguments))
+
+
 class EvidenceCollector:
     def __init__(self, history: History) -> None:
         self._history = history
-        self._outages = outages = OutageEvidence(history)
-        self.generations: dict[int, GenerationEvidence] = defaultdict(
-            lambda: GenerationEvidence(outages)
-        )
+        self._outages = OutageEvidence(history)
+        self.generations = _Generations(self._outages, history.open_blocks)
         self._outage_loss_counts: dict[ProcessLog, Counter[str]] = defaultdict(Counter)
         """By log and peer: the datagrams that were sent during outages since the last counters."""
         self._hop_senders: dict[tuple[ProcessLog, int, str, int], int] = {}
@@ -178,17 +193,17 @@ class EvidenceCollector:
         self._counters: dict[ProcessLog, tuple[float, TransportCounters]] = {}
         self._worker_waits: dict[tuple[ProcessLog, int], list[ReadersAwaited]] = defaultdict(list)
         """By log and generation: those since the worker's last step."""
-        self._recent_stalls: dict[ProcessLog, deque[Delay]] = defaultdict(lambda: deque(maxlen=4))
+        self._recent_stalls: dict[ProcessLog, deque[Delay]] = {}
         """Those since the log's last step, in case its next step is its first in a generation."""
 
     def _add_step(self, log: ProcessLog, generation: int, step: int) -> Participation:
         participation = self.generations[generation].participations[log]
         stalls = self._recent_stalls.pop(log, ())
-        participation.final_pause_ms = sum(delay.paused_ms for delay in stalls)
+        participation.final_pause_ms = sum(item.paused_ms for item in stalls) if stalls else 0.0
         outages = self._outages.pop_recent_outages(log, generation, step, not participation.spans)
         if not participation.spans:
             self.generations[generation].steps[step].delays += tuple(stalls)
-            self.generations[generation].steps[step].outages += outages
+            self.generations[generation].step_outages[step] += outages
         if participation.missing_event_count != log.missing_event_count:
             participation.missing_event_count = log.missing_event_count
             participation.spans.append([step, step])
@@ -263,7 +278,7 @@ class EvidenceCollector:
         self._add_routes(log, event)
         for site in event.sites:
             for name in site.absent_senders:
-                generation.omitted_steps[name].add(event.step)
+                generation.add_omitted_step(name, event.step)
             if event.is_copy:
                 continue
             sent_count = site.transmitted
@@ -315,25 +330,21 @@ class EvidenceCollector:
                 generation.add_leader_pause(log, event.duration_ms)
         elif isinstance(event, ProcessStalled):
             delay = Delay(log.node, paused_ms=event.duration_ms, busy_ms=event.busy_ms)
-            self._recent_stalls[log].append(delay)
-            self._get_open_step(log).delays += (delay,)
-            if log.version and log in self.generations[log.version[0]].participations:
-                self.generations[log.version[0]].participations[
-                    log
-                ].final_pause_ms += delay.paused_ms
+            self._recent_stalls.setdefault(log, deque(maxlen=4)).append(delay)
+            if log.version:
+                generation = self.generations[log.version[0]]
+                generation.steps[log.version[1] + 1].delays += (delay,)
+                if log in generation.participations:
+                    generation.participations[log].final_pause_ms += delay.paused_ms
         elif isinstance(event, PeerUnresponsive):
-            self._get_open_step(log).outages += (self._outages.begin_outage(log, event),)
+            outage = self._outages.begin_outage(log, event)
+            if log.version:
+                self.generations[log.version[0]].step_outages[log.version[1] + 1].append(outage)
         elif isinstance(event, AccountClosed) and log.node.startswith("worker"):
             participations = self.generations[event.generation].participations
             if log in participations:
                 participations[log].has_closed_account = True
                 participations[log].is_evicted = event.is_evicted
-
-    def _get_open_step(self, log: ProcessLog) -> StepEvidence:
-        """Return the evidence of the log's next step; a throwaway before its first step."""
-        if log.version is None:
-            return StepEvidence()
-        return self.generations[log.version[0]].steps[log.version[1] + 1]
 
     def _add_final_script(self, log: ProcessLog, event: DataEnded) -> None:
         if not self._history.has_settings(event.generation):
@@ -344,19 +355,10 @@ class EvidenceCollector:
             delay = Delay(log.node, excess_ms, whole_script_ms=event.script_ms)
             self.generations[event.generation].steps[event.step].delays += (delay,)
 
-    def _count_outage_losses(self, log: ProcessLog) -> Counter[str | None]:
-        """Return them by the peer's site, or by None while no log has shown that."""
-        counts: Counter[str | None] = Counter()
-        if peer_counts := self._outage_loss_counts.pop(log, None):
-            sites = {item.node: item.header.site for item in self._history.logs.values()}
-            for peer, count in peer_counts.items():
-                counts[sites.get(peer)] += count
-        return counts
-
     def _add_counters(self, log: ProcessLog, counters: TransportCounters) -> None:
         previous = self._counters.get(log, (-math.inf, _NO_COUNTERS))
         self._counters[log] = (log.header.monotonic, counters)
-        outage_counts = self._count_outage_losses(log)
+        outage_counts = self._outage_loss_counts.pop(log, Counter())
         if log.version is None:
             return
         generation, last_step = log.version

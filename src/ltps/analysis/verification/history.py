@@ -8,6 +8,7 @@ import msgspec
 from ltps.analysis.records import Header
 from ltps.analysis.text import format_names
 from ltps.analysis.verification.forwarding import Forwarding
+from ltps.analysis.verification.step_table import OpenBlocks
 from ltps.logs.base import Event
 from ltps.logs.control_events import (
     GenerationStarted,
@@ -78,6 +79,13 @@ class History:
         """Those in which shards or aggregators moved without a rollback."""
         self.forwarding: dict[int, Forwarding] = defaultdict(Forwarding)
         """By generation."""
+        self.open_blocks = OpenBlocks()
+        self.checked_header: Header | None = None
+        """Of the event that the checks are processing."""
+        self.is_outdated = False
+        """Whether a coordinator's event arrived after steps that were checked without it."""
+        self._assumed_generations: set[int] = set()
+        """Those whose events were checked, or skipped, without their logged settings."""
         self._shard_servers: dict[int, set[int]] = {}
         self._coordinator_settings: dict[ProcessLog, Settings] = {}
         self._generation_settings: dict[int, Settings] = {}
@@ -95,7 +103,7 @@ class History:
         return log
 
     def add_event(self, log: ProcessLog, event: Event) -> None:
-        if isinstance(event, WorkerStep | StepClosed):
+        if isinstance(event, (WorkerStep, StepClosed)):
             log.version = (event.generation, event.step)
             log.generations.add(event.generation)
             if isinstance(event, StepClosed):
@@ -105,19 +113,24 @@ class History:
         elif isinstance(event, JobEnded):
             log.has_outcome = True
         elif isinstance(event, JobStarted):
-            self._coordinator_settings[log] = msgspec.convert(event.config, Settings)
+            new_settings = msgspec.convert(event.config, Settings)
+            is_known = new_settings in self._coordinator_settings.values()
+            self.is_outdated |= bool(self._assumed_generations) and not is_known
+            self._coordinator_settings[log] = new_settings
         elif isinstance(event, PlacementChanged):
             self.rerouted_generations.add(event.generation)
             self._shard_servers.setdefault(event.generation, set()).update(event.shard_servers)
         elif isinstance(event, GenerationStarted):
             self._shard_servers.setdefault(event.generation, set()).update(event.shard_servers)
             self.generations.setdefault(event.generation, event)
+            self.is_outdated |= event.generation in self._assumed_generations
             if settings := self._coordinator_settings.get(log):
                 self._generation_settings.setdefault(event.generation, settings)
 
     def has_settings(self, generation: int) -> bool:
         """If `generation_started` is missing, settings on which all logged runs agree are used."""
         if generation not in self._generation_settings:
+            self._assumed_generations.add(generation)
             candidates = list(self._coordinator_settings.values())
             if not candidates or any(other != candidates[0] for other in candidates):
                 return False
@@ -160,6 +173,6 @@ class History:
             expected_nodes |= self.get_servers(generation)
         if absent_nodes := expected_nodes - {log.node for log in logs}:
             gaps.append(f"there is no log of {format_names(list(absent_nodes))}")
-        if numbers := [str(n) for n in self._generation_settings if n not in self.generations]:
+        if numbers := [str(n) for n in sorted(self._generation_settings.keys() - self.generations)]:
             gaps.append(f"no coordinator's log has the start of generation {format_names(numbers)}")
         return gaps

@@ -1,11 +1,12 @@
 """The part of promise 5 on late workers: the lateness budget, and the estimates for them."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from ltps.analysis.verification.check import FRACTION_TOLERANCE
 from ltps.analysis.verification.history import History, ProcessLog
+from ltps.analysis.verification.step_table import StepTable
 from ltps.logs.exchange_events import StepClosed
 
 BUDGET_FRACTION = 0.06
@@ -32,8 +33,8 @@ class LatenessAudit:
         """By log, generation, hop, shard, source site and the log's missing event count."""
         self._debts: dict[tuple[object, str], tuple[int, float]] = {}
         """By key of `_balances` and sender: its last omitted step, and its debt after that."""
-        self._absences: dict[tuple[int, int], _Absences] = defaultdict(_Absences)
-        """By generation and step."""
+        self._absences: dict[int, StepTable[_Absences]] = {}
+        """By generation."""
         self._relay_size = 0
 
     def add_closed_step(self, log: ProcessLog, event: StepClosed) -> Iterator[str]:
@@ -72,7 +73,9 @@ class LatenessAudit:
         names = [name for site in event.sites for name in site.absent_senders]
         roles = [name.partition(":")[0] for name in names]
         if roles or event.estimate_ratio:
-            absences, ratio = self._absences[event.generation, event.step], event.estimate_ratio
+            if event.generation not in self._absences:
+                self._absences[event.generation] = StepTable(_Absences, self._history.open_blocks)
+            absences, ratio = self._absences[event.generation][event.step], event.estimate_ratio
             absences.estimated_count += event.worker_count * ratio / (1 + ratio)
             for name in names:
                 if name.startswith("worker:"):
@@ -82,8 +85,12 @@ class LatenessAudit:
 
     def check_estimates(self) -> Iterator[str]:
         """Shards may stand in for no more workers than the hops logged as absent."""
-        for (generation, step), absences in sorted(self._absences.items()):
-            if absences.has_absent_server:
+        for generation, table in sorted(self._absences.items()):
+            yield from self._check_generation(generation, table)
+
+    def _check_generation(self, generation: int, table: StepTable[_Absences]) -> Iterator[str]:
+        for step, absences in table.pop_items():
+            if absences.has_absent_server or not absences.estimated_count:
                 continue
             shard_count = self._history.get_settings(generation).cluster.shard_count
             count = sum(min(item, shard_count) for item in absences.shard_counts.values())

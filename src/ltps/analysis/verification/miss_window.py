@@ -41,7 +41,8 @@ class MissWindow:
         self._max_distance = max(2, self._settings.staleness_bound + 1)
         offsets = sorted(range(-self._max_distance, self._max_distance + 1), key=abs)
         steps = [self._step + offset for offset in offsets]
-        self._window = {step: evidence.steps[step] for step in steps if step in evidence.steps}
+        self._window = {step: item for step in steps if (item := evidence.steps.get(step))}
+        self._outages = [item for step in steps for item in evidence.step_outages.get(step, ())]
         self._awaited_nodes = {n for step in self._window.values() for n in step.awaited_nodes}
         self._required_nodes = self._list_required_nodes()
         # Where loss comes in bursts, long runs of lost datagrams occur at a mean of 10% too.

@@ -63,24 +63,26 @@ class OutageEvidence:
         """The end time and the milliseconds of each."""
         self._leader_absences: dict[tuple[int, int], list[tuple[ProcessLog, LeaderRegained]]] = {}
         """By generation and open step: each observer and its event."""
-        self._recent_events: dict[ProcessLog, deque[Outage | LeaderRegained]] = defaultdict(
-            lambda: deque(maxlen=MAX_RECENT_EVENT_COUNT)
-        )
+        self._recent_events: dict[ProcessLog, deque[Outage | LeaderRegained]] = {}
         """Those since the log's last step, in case its next step is its first in a generation."""
 
     def pop_recent_outages(
         self, log: ProcessLog, generation: int, step: int, is_first: bool
     ) -> tuple[Outage, ...]:
         """Call it for each step. A first step also gets the preceding absences of a leader."""
-        events = self._recent_events.pop(log, ())
+        if not (events := self._recent_events.pop(log, None)):
+            return ()
         for event in events if is_first else ():
             if isinstance(event, LeaderRegained):
                 self._leader_absences.setdefault((generation, step), []).append((log, event))
         return tuple(event for event in events if isinstance(event, Outage))
 
+    def _add_recent_event(self, log: ProcessLog, event: Outage | LeaderRegained) -> None:
+        self._recent_events.setdefault(log, deque(maxlen=MAX_RECENT_EVENT_COUNT)).append(event)
+
     def begin_outage(self, log: ProcessLog, event: PeerUnresponsive) -> Outage:
         outage = self._open_outages[log, event.peer] = Outage(log, event.peer, event.datagram_count)
-        self._recent_events[log].append(outage)
+        self._add_recent_event(log, outage)
         return outage
 
     def _get_term(self, log: ProcessLog) -> _Term:
@@ -110,7 +112,7 @@ class OutageEvidence:
             if outage := self._open_outages.pop((log, event.peer), None):
                 outage.duration_ms = event.duration_ms
         else:
-            self._recent_events[log].append(event)
+            self._add_recent_event(log, event)
             if log.version:
                 key = log.version[0], log.version[1] + 1
                 self._leader_absences.setdefault(key, []).append((log, event))

@@ -1,7 +1,7 @@
 """Excess loss, slow paths and full links, from two consecutive `transport_counters`."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from ltps.analysis.verification.history import ProcessLog
@@ -42,11 +42,18 @@ class SentLoss(NamedTuple):
     steps: range
     lost_count: int
     sent_count: int
+    outage_counts: tuple[tuple[str, int], ...]
+    """Each peer's probes of an outage, which are no evidence of loss at any other time."""
 
-    def measure_excess(self, overflows: Iterable[Overflow] = ()) -> ExcessLoss:
-        """`overflows` are those in `site`. What they can account for is not the network's loss."""
-        count = sum(
-            min(item.dropped_count, item.fraction * self.sent_count)
+    def measure_excess(self, overflows: Iterable[Overflow], sites: Mapping[str, str]) -> ExcessLoss:
+        """`overflows` are those in `site`. What they can account for is not the network's loss.
+
+        `sites` has the site of each node with a log. Any other peer may be in `site`.
+        """
+        counts = (n for peer, n in self.outage_counts if sites.get(peer, self.site) == self.site)
+        outage_count = min(sum(counts), self.lost_count)
+        count = outage_count + sum(
+            min(item.dropped_count, item.fraction * (self.sent_count - outage_count))
             for item in overflows
             if item.steps.start < self.steps.stop and self.steps.start < item.steps.stop
         )
@@ -66,20 +73,16 @@ def iterate_excess_losses(
     log: ProcessLog,
     previous: TransportCounters,
     counters: TransportCounters,
-    outage_counts: Counter[str | None],
+    outage_counts: Counter[str],
     steps: range,
 ) -> Iterator[SentLoss]:
-    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side.
-
-    The probes of an outage are no evidence of loss at any other time.
-    """
+    """Compare two consecutive counter events. Unlike `step_closed`, they cover the pull side."""
     for site, total_lost in counters.lost_datagrams_by_site.items():
-        lost = total_lost - previous.lost_datagrams_by_site.get(site, 0)
-        lost = max(lost - outage_counts[site] - outage_counts[None], 0)
+        lost = max(total_lost - previous.lost_datagrams_by_site.get(site, 0), 0)
         sent = lost + counters.acknowledged_datagrams_by_site.get(site, 0)
         sent -= previous.acknowledged_datagrams_by_site.get(site, 0)
-        if (loss := SentLoss(log.node, site, steps, lost, sent)).measure_excess().fraction:
-            yield loss
+        if describe_excess_loss(lost, sent, site).fraction:
+            yield SentLoss(log.node, site, steps, lost, sent, tuple(outage_counts.items()))
 
 
 def find_path_fault(

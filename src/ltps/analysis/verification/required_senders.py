@@ -26,7 +26,7 @@ def _has_expiring_gradient(
     index = parse_node_index(worker)
     return (
         origin_step == step
-        or origin_step in evidence.omitted_steps[worker]
+        or origin_step in evidence.omitted_steps.get(worker, ())
         or evidence.steps[step].oldest_residual_step <= origin_step
         or any(
             group.step <= origin_step and first <= index <= last
@@ -64,7 +64,7 @@ def _has_spent_budget(
     max_debt = max(SENDER_BURST_COUNT, sync.staleness_bound)
     refill = min(BUDGET_FRACTION, sync.loss_limit)
     debt, previous_step = 0.0, 0
-    for omitted_step in sorted(item for item in evidence.omitted_steps[worker] if item < step):
+    for omitted_step in (item for item in evidence.omitted_steps.get(worker, ()) if item < step):
         debt = min(max(debt - refill * (omitted_step - previous_step), 0) + 1, max_debt)
         previous_step = omitted_step
     return debt - refill * (step - previous_step) + 1 > max_debt - refill

@@ -3,11 +3,11 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from ltps.analysis.records import parse_node_index
 from ltps.analysis.text import format_names
+from ltps.analysis.verification.at_most_once import AtMostOnceCheck
 from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.masks import create_mask, list_indices
@@ -56,10 +56,9 @@ class SameDataCheck(PromiseCheck):
     number = 7
     title = "Same data"
 
-    def __init__(self, history: History, is_delivered: Callable[[int, int, int], bool]) -> None:
-        """`is_delivered(generation, worker, step)`: whether that message reached a shard."""
+    def __init__(self, history: History, at_most_once: AtMostOnceCheck) -> None:
         super().__init__(history)
-        self._is_delivered = is_delivered
+        self._at_most_once = at_most_once
         self._generations: dict[int, _Generation] = defaultdict(_Generation)
         self._site_masks: Counter[str] = Counter()
         self._next_steps: dict[tuple[ProcessLog, int, int], int] = {}
@@ -147,7 +146,7 @@ class SameDataCheck(PromiseCheck):
             self.notes.append("no logged step applied a gradient")
 
     def _check_repeated_batches(self, number: int, generation: _Generation) -> None:
-        for index, step in generation.steps.items():
+        for index, step in sorted(generation.steps.items()):
             readers = defaultdict(set)
             for partition, log in step.substitutes:
                 if not self._is_superseded(generation, log, index):
@@ -155,7 +154,11 @@ class SameDataCheck(PromiseCheck):
                     if step.own_readers >> partition & 1:
                         readers[partition].add(partition)
             for partition, workers in (item for item in readers.items() if len(item[1]) > 1):
-                names = [f"worker:{w}" for w in workers if self._is_delivered(number, w, index)]
+                names = [
+                    f"worker:{worker}"
+                    for worker in workers
+                    if self._at_most_once.is_delivered(number, worker, index)
+                ]
                 if len(names) > 1:
                     self.add_violation(
                         f"generation {number}, step {index}: the batch of partition {partition} "
