@@ -31,7 +31,7 @@ from ltps.checkpoint.format import (
 )
 from ltps.checkpoint.legacy_outcome import read_legacy_outcome
 from ltps.checkpoint.mapped_checkpoint import MappedCheckpoint
-from ltps.checkpoint.parts import decode_workers_part, select_model_buffers
+from ltps.checkpoint.parts import decode_workers_part, get_optimizer_snapshot, select_model_buffers
 from ltps.checkpoint.records import GenerationRecord, describe_failed_job
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, read_score
 from ltps.checkpoint.store import StoreReader
@@ -226,8 +226,9 @@ def export_checkpoint(
     `job.initial_state` refuses a file that was written with a `failure`.
     """
     manifest = checkpoint.manifest
-    buffers = select_model_buffers(checkpoint.read_worker_states())
-    mapped = MappedCheckpoint(manifest, checkpoint.find_shard_parts())
+    states = checkpoint.read_worker_states()
+    buffers, snapshot = select_model_buffers(states), get_optimizer_snapshot(states)
+    mapped = MappedCheckpoint(manifest, checkpoint.find_shard_parts(), snapshot)
     dynamic_tensors = _list_dynamic_tensors(mapped)
     entries = {
         name: create_entry("F32", parameter.shape)

@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 from ltps.checkpoint.format import CorruptDataError, Manifest
 from ltps.checkpoint.legacy_layout import locate_legacy_rows
 from ltps.checkpoint.part_slices import INDEX
+from ltps.exchange.assignment import OptimizerSnapshot
 from ltps.tensors.keyed_store import IDS
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Layout
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout
 from ltps.tensors.model import ParameterSpec
 from ltps.tensors.row_store import split_rows
 from ltps.tensors.shard_state import PARAMETERS, UPDATE_COUNTS, get_parameter_rows
@@ -38,7 +39,11 @@ _Locator = Callable[[Ids], tuple[Ids, Ids]]
 class MappedCheckpoint:
     """The maps keep the parts open, so a running job's retention cannot interrupt a reader."""
 
-    def __init__(self, manifest: Manifest, part_paths: Sequence[Path]) -> None:
+    def __init__(
+        self, manifest: Manifest, part_paths: Sequence[Path], snapshot: OptimizerSnapshot | None
+    ) -> None:
+        weights = np.frombuffer(snapshot.weights if snapshot else b"", np.float32)
+        self._worker_weights = weights.reshape(-1, DENSE_WIDTH)
         self.layout = Layout(manifest.model, manifest.shard_count)
         self._is_legacy = manifest.placements is None
         self._parts = [map_tensors(path) for path in part_paths]
@@ -48,6 +53,8 @@ class MappedCheckpoint:
 
     def open_parameter(self, parameter: ParameterSpec) -> ColumnReaders:
         """Return readers that take row indices within a dense parameter or a fixed table."""
+        if len(self._worker_weights) and (own_rows := self.layout.worker_rows.get(parameter.name)):
+            return {PARAMETERS: self._worker_weights[own_rows.start : own_rows.stop].__getitem__}
         segment, global_rows = get_parameter_rows(self.layout, parameter)
         locate_rows = self._get_locator(segment)
         return self._open_columns(str(segment), lambda rows: locate_rows(global_rows.start + rows))

@@ -11,7 +11,7 @@ from ltps.checkpoint.format import CheckpointError, CorruptDataError
 from ltps.checkpoint.part_loader import MIN_LIVE_STEP, REMOVED_IDS, PartLoader, get_part_metadata
 from ltps.checkpoint.part_slices import INDEX, create_index, encode_checked_tensors
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, encode_tensors
-from ltps.exchange.assignment import WorkerState
+from ltps.exchange.assignment import OptimizerSnapshot, WorkerState
 from ltps.tensors.keyed_store import IDS, LAST_STEPS
 from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
 from ltps.tensors.model import get_plain_name
@@ -107,8 +107,15 @@ def load_shard_part(
     return loader.fixed_row_count
 
 
-def encode_workers_part(states: Mapping[int, WorkerState]) -> bytes:
+def encode_workers_part(
+    states: Mapping[int, WorkerState], snapshot: OptimizerSnapshot | None = None
+) -> bytes:
+    """`decode_workers_part` attaches `snapshot` to the state with the lowest index."""
     contents = {}
+    if snapshot and states:
+        if not np.isfinite(np.frombuffer(snapshot.weights, np.float32)).all():
+            raise NonFiniteStateError("an optimizer of the workers has made parameters non-finite")
+        contents[f"{min(states)}.optimizer_snapshot"] = msgspec.msgpack.encode(snapshot)
     for index, state in sorted(states.items()):
         contents[f"{index}.buffers"] = state.buffers
         contents[f"{index}.trainer_state"] = state.trainer_state
@@ -132,6 +139,10 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
     def decode_names(key: str) -> tuple[str, ...]:
         return tuple(msgspec.json.decode(contents.get(key, b"[]")))
 
+    def decode_snapshot(key: str) -> OptimizerSnapshot | None:
+        data = contents.pop(key, None)
+        return msgspec.msgpack.decode(data, type=OptimizerSnapshot) if data else None
+
     try:
         return {
             int(index): WorkerState(
@@ -141,11 +152,17 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
                 int(contents.get(f"{index}.idle_step_count", 0)),
                 decode_names(f"{index}.changed_buffer_names"),
                 decode_names(f"{index}.recomputed_buffer_names"),
+                decode_snapshot(f"{index}.optimizer_snapshot"),
             )
             for index, step in header.metadata.items()
         }
     except (KeyError, ValueError) as error:
         raise CorruptDataError(f"malformed workers part: {error!r}") from error
+
+
+def get_optimizer_snapshot(states: Mapping[int, WorkerState]) -> OptimizerSnapshot | None:
+    """`states` are those of a workers part."""
+    return states[min(states)].optimizer_snapshot if states else None
 
 
 def select_model_buffers(states: Mapping[int, WorkerState]) -> Buffers:

@@ -404,6 +404,8 @@ class JobController:
     ) -> RewindRequest:
         if not is_process_lost or (self._checkpoints and self._checkpoints.has_saved_final_step()):
             return RewindRequest("only a checkpoint repairs this failure")
+        if self.cluster.model and self.cluster.model.has_worker_optimizers:
+            return RewindRequest("the workers run an optimizer")
         if self._membership.restarting_indexes:
             return RewindRequest("a script has restarted to restore its state")
         if self._best.is_saving:

@@ -72,6 +72,18 @@ class Delivery(msgspec.Struct, frozen=True, array_like=True):
         )
 
 
+class OptimizerSnapshot(msgspec.Struct, frozen=True):
+    """The weights and the state of the optimizers that the workers run. It is saved once."""
+
+    version: int
+    checksum: int
+    """Of `weights`."""
+    weights: bytes
+    """The float32 rows of `Layout.worker_rows`; empty at version 0, whose weights shards hold."""
+    state: bytes
+    """Only the Trainer interprets it."""
+
+
 class WorkerState(msgspec.Struct, frozen=True):
     """A worker's part of a checkpoint, captured before it computes `step`."""
 
@@ -86,6 +98,12 @@ class WorkerState(msgspec.Struct, frozen=True):
     """Those that this worker has changed since the run's start."""
     recomputed_buffer_names: tuple[str, ...] = ()
     """Those that the script has changed after its last loop, which thus belong to `step`."""
+    optimizer_snapshot: OptimizerSnapshot | None = None
+
+    def get_byte_count(self) -> int:
+        snapshot = self.optimizer_snapshot
+        shared_count = len(snapshot.weights) + len(snapshot.state) if snapshot else 0
+        return len(self.buffers) + len(self.trainer_state) + shared_count
 
     def get_buffer_version(self) -> int:
         """Return the version of the parameters that `buffers` belong to."""

@@ -100,7 +100,7 @@ class Network(Protocol):
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
     ) -> None:
-        """Deliver `message` (up to 64 MiB) exactly once, in order per peer and priority."""
+        """Deliver `message` (up to 1 GB) exactly once, in order per peer and priority."""
 
 
 class Executor(Protocol):

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 import msgspec
 
 from ltps.link.interfaces import Message
+from ltps.link.protocol.wire import MAX_PAYLOAD_SIZE
 
-MAX_MESSAGE_SIZE = 65 * 2**20
-"""64 MiB of data and the fields around it."""
+MAX_MESSAGE_SIZE = MAX_PAYLOAD_SIZE
 
 
 class ProtocolError(Exception):

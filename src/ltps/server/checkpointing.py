@@ -15,7 +15,7 @@ from ltps.checkpoint.parts import (
 )
 from ltps.control import messages
 from ltps.control.best_messages import SnapshotAccepted
-from ltps.exchange.assignment import WorkerState
+from ltps.exchange.assignment import OptimizerSnapshot, WorkerState
 from ltps.exchange.server import ServerExchange
 from ltps.link.interfaces import Message, Peer
 from ltps.server.store_service import StoreService
@@ -28,13 +28,29 @@ class WorkerStateTable:
     """Each worker's newest states. The server of shard 0 keeps it."""
 
     def __init__(self, restored: dict[int, WorkerState]) -> None:
-        self._restored = restored
-        self._states = {index: [state] for index, state in restored.items()}
-        self._finished: set[int] = set()
         self.oldest_needed_step = 0
         """No checkpoint that is still to be written has a lower step."""
+        self._snapshots: dict[int, OptimizerSnapshot] = {}
+        self._restored = {index: self._detach_snapshot(state) for index, state in restored.items()}
+        self._states = {index: [state] for index, state in self._restored.items()}
+        self._finished: set[int] = set()
+
+    def _detach_snapshot(self, state: WorkerState) -> WorkerState:
+        if state.optimizer_snapshot:
+            self.add_snapshot(state.optimizer_snapshot)
+        return msgspec.structs.replace(state, optimizer_snapshot=None)
+
+    def add_snapshot(self, snapshot: OptimizerSnapshot) -> None:
+        self._snapshots[snapshot.version] = snapshot
+        versions = sorted(key for key in self._snapshots if key <= self.oldest_needed_step)
+        for version in versions[:-1]:
+            del self._snapshots[version]
+
+    def select_snapshot(self, step: int) -> OptimizerSnapshot | None:
+        return self._snapshots.get(max((key for key in self._snapshots if key <= step), default=-1))
 
     def add_state(self, index: int, state: WorkerState, is_final: bool) -> None:
+        state = self._detach_snapshot(state)
         states = [*(item for item in self._states.get(index, ()) if item.step != state.step), state]
         states.sort(key=lambda item: item.step)
         later_count = sum(item.step > self.oldest_needed_step for item in states)
@@ -43,7 +59,12 @@ class WorkerStateTable:
             self._finished.add(index)
 
     def list_states(self) -> list[WorkerState]:
-        return [*self._restored.values(), *itertools.chain.from_iterable(self._states.values())]
+        """Return those that `encode_table` refers to, and one for each optimizer snapshot."""
+        return [
+            *self._restored.values(),
+            *itertools.chain.from_iterable(self._states.values()),
+            *(WorkerState(0, b"", b"", optimizer_snapshot=s) for s in self._snapshots.values()),
+        ]
 
     def encode_table(self, state_indexes: Mapping[WorkerState, int]) -> bytes:
         """Encode the table without the states themselves, which may be megabytes."""
@@ -56,6 +77,7 @@ class WorkerStateTable:
     def load_table(self, data: bytes, states: Sequence[WorkerState], first_step: int) -> None:
         """Keep the states from `first_step` on, which workers have sent here already."""
         restored, recent, finished = msgspec.msgpack.decode(data, type=_EncodedTable)
+        states = [*map(self._detach_snapshot, states)]
         previous, previously_finished = self._states, self._finished
         self._restored = {key: states[index] for key, index in restored.items()}
         self._states = {key: [states[index] for index in items] for key, items in recent.items()}
@@ -106,7 +128,9 @@ class PartCreator:
         worker_states: WorkerStateTable,
         send_to_leader: Callable[[Message], None],
         send_persistent: Callable[[Message], None],
+        has_worker_optimizers: bool = False,
     ) -> None:
+        self._has_worker_optimizers = has_worker_optimizers
         self.worker_states = worker_states
         self._data_plane = data_plane
         self._stores = stores
@@ -190,8 +214,14 @@ class PartCreator:
         self._is_awaiting_states, states = False, table.select_states(step)
         is_exact = all(table.has_exact_state(index, step) for index in indexes)
         has_step = any(state.step == step for state in states.values())
+        snapshot = table.select_snapshot(step)
+        if self._has_worker_optimizers:
+            version = max((state.get_buffer_version() for state in states.values()), default=0)
+            is_exact &= version <= (snapshot.version if snapshot else 0)
         if is_exact and (has_step or self._announcement.is_final):
-            self._create_part(checkpoint_id, WORKERS_PART, lambda: [encode_workers_part(states)])
+            self._create_part(
+                checkpoint_id, WORKERS_PART, lambda: [encode_workers_part(states, snapshot)]
+            )
         else:
             self._report_miss(checkpoint_id)
 

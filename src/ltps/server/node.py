@@ -9,6 +9,7 @@ import numpy as np
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.control import messages, placement_messages
 from ltps.control.exit_messages import WorkerExited
+from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.rewind_messages import RewindQueried, StepRecorded
 from ltps.control.script_messages import (
     FinalBuffersProvided,
@@ -32,6 +33,7 @@ from ltps.link.interfaces import (
 )
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.handover import HandoverService
+from ltps.server.optimizer_snapshots import OptimizerSnapshotService
 from ltps.server.restore import ShardRestore
 from ltps.server.rewind import RewindError, RewindSource
 from ltps.server.shard_copy import ShardHost
@@ -69,6 +71,7 @@ class ServerNode(SessionNode):
         """When the data plane was last seen with work."""
         self._restore: ShardRestore | None = None
         self._part_creator: PartCreator | None = None
+        self._snapshot_service: OptimizerSnapshotService | None = None
         self._fencing_generation = 0
         """The newest generation that any coordinator has named. Older ones never run again."""
         self._early_messages: list[tuple[PeerId, Message]] = []
@@ -106,6 +109,8 @@ class ServerNode(SessionNode):
                 data_timer = now
             self._report_deliveries(self.data_plane)
             self._part_creator.create_workers_part(self._assignments.workers.values())
+            if self._snapshot_service and 0 in self.data_plane.states:
+                self._snapshot_service.send_replies(self._assignments.workers)
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
                 self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
             for state in self._source.states.values():
@@ -225,6 +230,10 @@ class ServerNode(SessionNode):
                 self._network.add_peer(worker)
                 buffers = self._part_creator.worker_states.encode_model_buffers(message.step)
                 self._network.send_message(source, FinalBuffersProvided(buffers), Priority.BULK)
+        elif isinstance(message, OptimizerSnapshotRequested | OptimizerSnapshotProvided):
+            request = message.request if isinstance(message, OptimizerSnapshotProvided) else message
+            if self._snapshot_service and request.generation == self._generation:
+                self._snapshot_service.handle_message(source, message)
         elif isinstance(message, RenormalizationRequested):
             self._renormalize_rows(source, message)
         elif not isinstance(message, messages.WorkerStateSubmitted):
@@ -283,6 +292,7 @@ class ServerNode(SessionNode):
         if self.data_plane:
             self.data_plane.close("rollback")
         self.data_plane = self._part_creator = self._handovers = self._restore = None
+        self._snapshot_service = None
 
     def _free_source(self) -> None:
         state_bytes, self._source = self._source.get_size(), RewindSource()
@@ -375,6 +385,10 @@ class ServerNode(SessionNode):
             WorkerStateTable(worker_states or restore.worker_states),
             self._send_to_leader,
             self._send_persistent,
+            bool(restore.layout.worker_rows),
+        )
+        self._snapshot_service = OptimizerSnapshotService(
+            self._context, self._part_creator.worker_states
         )
         self._handovers = HandoverService(
             ShardHost(

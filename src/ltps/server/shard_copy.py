@@ -201,7 +201,7 @@ def _split_worker_states(
 ) -> Iterator[messages.HandoverData]:
     start = size = 0
     for stop, state in enumerate(states, 1):
-        size += len(state.buffers) + len(state.trainer_state)
+        size += state.get_byte_count()
         if size >= RANGE_SIZE or stop == len(states):
             yield messages.HandoverData(handover, b"", worker_states=states[start:stop])
             start, size = stop, 0

@@ -110,6 +110,17 @@ class Layout:
             [item.start + np.arange(SLOT_COUNT) * len(item) // SLOT_COUNT for item in self._homes]
         )
 
+    @functools.cached_property
+    def worker_rows(self) -> dict[str, range]:
+        """The rows in `OptimizerSnapshot.weights` of each parameter that the workers update."""
+        rows, stop = {}, 0
+        for parameter in self.model.parameters:
+            index = parameter.group_index
+            if index is not None and self.model.groups[index].optimizer == "worker":
+                start, stop = stop, stop + len(self.dense_rows[parameter.name])
+                rows[parameter.name] = range(start, stop)
+        return rows
+
     def get_home(self, shard: int) -> int:
         return shard * self.home_count // self.shard_count
 

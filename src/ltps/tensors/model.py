@@ -6,8 +6,9 @@ from typing import Any, Literal
 import msgspec
 
 OptimizerKind = Literal[
-    "sgd", "adagrad", "rowwise_adagrad", "adam", "adamw", "sparse_adam", "rmsprop"
+    "sgd", "adagrad", "rowwise_adagrad", "adam", "adamw", "sparse_adam", "rmsprop", "worker"
 ]
+"""With "worker", the shards store and publish the averaged gradient, which every worker applies."""
 Hyperparameters = list[dict[str, Any]]
 """The numerical options of each parameter group, under their `torch.optim` names."""
 
@@ -77,10 +78,16 @@ class ParameterSpec(msgspec.Struct, frozen=True):
         return "dynamic table" if self.dynamic else "sparse table" if self.is_table else "dense"
 
 
-class GroupSpec(msgspec.Struct, frozen=True):
+class GroupSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     optimizer: OptimizerKind
     options: dict[str, Any]
     """The group's hyperparameters at step 0."""
+    class_name: str = ""
+    """Of an optimizer that the workers run."""
+
+    @property
+    def name(self) -> str:
+        return self.class_name or self.optimizer
 
     @property
     def has_momentum(self) -> bool:
@@ -92,9 +99,13 @@ class ModelSpec(msgspec.Struct, frozen=True):
     parameters: tuple[ParameterSpec, ...]
     groups: tuple[GroupSpec, ...]
 
+    @property
+    def has_worker_optimizers(self) -> bool:
+        return any(group.optimizer == "worker" for group in self.groups)
+
     def describe_optimizer(self, parameter: ParameterSpec) -> str:
         index = parameter.group_index
-        return "none (frozen)" if index is None else self.groups[index].optimizer
+        return "none (frozen)" if index is None else self.groups[index].name
 
 
 def describe_model_difference(expected: ModelSpec, actual: ModelSpec) -> str | None:

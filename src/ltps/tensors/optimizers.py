@@ -13,6 +13,8 @@ from ltps.tensors.model import GroupSpec, ModelSpec, OptimizerKind
 Options = Mapping[str, Any]
 
 MAX_SLOT_COUNT = 3
+NO_GRADIENT = np.finfo(np.float32).min
+"""Fills a row of a "worker" group in a step without a gradient for it, which differs from zero."""
 
 _ADAGRAD = {"lr": 1e-2, "lr_decay": 0.0, "initial_accumulator_value": 0.0, "eps": 1e-10}
 _SPARSE_ADAM = {"lr": 1e-3, "betas": (0.9, 0.999), "eps": 1e-8}
@@ -33,6 +35,7 @@ _DEFAULTS: dict[OptimizerKind, dict[str, Any]] = {
         "momentum": 0.0,
         "centered": False,
     },
+    "worker": {},
 }
 _TABLE_ONLY_KINDS = ("rowwise_adagrad", "sparse_adam")
 _DENSE_ONLY_KINDS = ("adam", "adamw", "rmsprop")
@@ -61,7 +64,7 @@ def validate_optimizers(model: ModelSpec) -> None:
             group = model.groups[parameter.group_index]
             if reason := find_restriction(group, parameter.is_table):
                 raise UnsupportedOptimizerError(
-                    f"cannot apply {group.optimizer} to parameter {parameter.name!r}: {reason}"
+                    f"cannot apply {group.name} to parameter {parameter.name!r}: {reason}"
                 )
 
 
@@ -71,8 +74,8 @@ def get_slot_count(kind: OptimizerKind, options: Options) -> int:
     sgd: momentum_buffer. adagrad: sum. adam: exp_avg, exp_avg_sq, max_exp_avg_sq.
     rmsprop: square_avg, momentum_buffer, grad_avg.
     """
-    if kind == "sgd":
-        return 1 if options.get("momentum") else 0
+    if kind in ("sgd", "worker"):
+        return 1 if kind == "sgd" and options.get("momentum") else 0
     if kind in ("adagrad", "rowwise_adagrad"):
         return 1
     if kind == "rmsprop":
@@ -93,6 +96,9 @@ def apply_update(
     is_continuation: bool = False,
 ) -> None:
     """Update `rows` in place. The caller has checked the bounds and allocated the slots."""
+    if kind == "worker":
+        parameters[rows] = gradient
+        return
     options = {**_DEFAULTS[kind], **options}
     # SGD counts the updates of its momentum buffer, because the first one is not dampened.
     increment = int(kind != "sgd" or options["momentum"] != 0)
@@ -135,6 +141,11 @@ def renormalize_rows(values: Values, rows: Ids, max_norm: float, norm_type: floa
 
 def find_restriction(group: GroupSpec, is_table: bool) -> str | None:
     """Return why shards cannot apply `group` to a table or to a dense parameter, or None."""
+    if group.optimizer == "worker" and is_table:
+        return (
+            "the workers run that optimizer, and do not hold tables; give the table SparseAdam, "
+            "Adagrad, RowwiseAdagrad or SGD"
+        )
     for name, value in group.options.items():
         if name not in _DEFAULTS[group.optimizer]:
             return f"option {name!r} is not supported"

@@ -21,10 +21,11 @@ from ltps.tensors.model import Initializer
 from ltps.torch.data.batches import GetIds, RowPrefetcher
 from ltps.torch.job_client import open_client
 from ltps.torch.model.clipped_gradients import ClippedGradients
-from ltps.torch.model.dense_embeddings import describe_large_embeddings
+from ltps.torch.model.dense_embeddings import describe_large_embeddings, find_table_candidates
 from ltps.torch.model.gradient_edits import GradientMonitor
 from ltps.torch.model.initial_values import collect_initial_values, update_dense_values
 from ltps.torch.model.model_spec import describe_model
+from ltps.torch.model.optimizers.worker_optimizers import WorkerOptimizers
 from ltps.torch.model.overlap.splitter import BackwardSplitter
 from ltps.torch.model.parameter_audit import ParameterAudit, get_parameter_names
 from ltps.torch.model.replica import ModelReplica
@@ -78,7 +79,7 @@ class Trainer:
 
     Args:
         model: Converted in place. The weights of `sparse=True` embeddings move to the shards.
-        optimizers: Describe the updates, which the shards apply.
+        optimizers: The shards run those that they have, and every worker runs any other.
         schedulers: Stepped by the Trainer, once per step. One that the script steps, per epoch
             or with a metric, is an entry of `state` instead.
         state: Saved in checkpoints and restored in place. An object with `state_dict` and
@@ -113,7 +114,9 @@ class Trainer:
             [{} if state is None else state, *(e for e in entries if isinstance(e, Stateful))],
             get_parameter_names(model),
             self._client.events.emit,
+            find_table_candidates(model),
         )
+        optimizers = self._schedule.optimizers
         job = self.config.job
         self._spec = describe_model(
             model, self._schedule, initializers or {}, job.has_warm_start(), job.seed
@@ -134,7 +137,11 @@ class Trainer:
         self._schedule.disable_local_updates()
         self._schedule.record_tables(self._spec)
         self._replica = ModelReplica(model, self._spec, self._pull_rows, self.worker_count)
-        self._replica.pending.allow_deferral(self, model, optimizers)
+        if self._spec.has_worker_optimizers:  # They need all tiles, so no value can be pending.
+            names = get_parameter_names(model)
+            self._replica.worker_optimizers = WorkerOptimizers(self._client, self._schedule, names)
+        else:
+            self._replica.pending.allow_deferral(self, model, optimizers)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
         trained = [item.name for item in self._spec.parameters if item.group_index is not None]
         self._gradient_monitor = GradientMonitor(
@@ -153,6 +160,8 @@ class Trainer:
         prefetcher = RowPrefetcher(get_ids, tables, self._client)
         parts = self._replica, local_state, self._schedule, prefetcher
         self._steps = WorkerSteps(self._client, *parts)
+        if self._spec.has_worker_optimizers:
+            self._steps.recorder.problem = "the workers run an optimizer"
         self._loop = TrainingLoop(self._client, self._steps, *parts)
         self._averager = MetricAverager(self._client, self._steps, self._replica, local_state)
         if self.worker_count > 1:

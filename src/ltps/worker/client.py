@@ -12,9 +12,11 @@ from typing import Any, NoReturn, Protocol
 import numpy as np
 
 from ltps.config.schema import DataScope
+from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.script_messages import FinishRequested, LoopProgress
 from ltps.control.tensor_sums import EncodedArrays
-from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
+from ltps.exchange.assignment import ExitCode, OptimizerSnapshot, Outcome, WorkerState
+from ltps.exchange.wire.payloads import StepSummary
 from ltps.exchange.worker.gradient import DenseViews, Gradient, TableGradients, are_finite
 from ltps.exchange.worker.reads import RowLookup
 from ltps.link.interfaces import Peer
@@ -25,6 +27,7 @@ from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.control import WorkerControl
 from ltps.worker.node import StepStart, WorkerNode
+from ltps.worker.optimizer_snapshots import SnapshotSource
 from ltps.worker.script_clock import ScriptClock
 
 OUTCOME_POLL_INTERVAL_S = 0.05
@@ -178,6 +181,30 @@ class WorkerClient:
         """
         if self._control and not self._node.has_dense_rows(rows):
             self._run_operation(lambda set_result, _: self._node.await_dense_rows(rows, set_result))
+
+    def set_snapshot_source(self, source: SnapshotSource) -> None:
+        if self._control:
+            self._control.optimizer_snapshots.source = source
+
+    def get_dense_version(self) -> tuple[int, int, StepSummary | None] | None:
+        """Return the generation and version that `begin_step` has read, unless that has ended."""
+        return self._node.get_dense_version() if self._control else None
+
+    def set_weights_checksum(self, checksum: int) -> None:
+        self._loop.call_soon(lambda _: self._node.set_weights_checksum(checksum))
+
+    def fetch_optimizer_snapshot(
+        self, request: OptimizerSnapshotRequested
+    ) -> OptimizerSnapshotProvided | None:
+        """Return None if a rollback has interrupted the step."""
+        return self._run_operation(
+            lambda set_result, _: self._node.fetch_optimizer_snapshot(request, set_result)
+        )
+
+    def get_final_snapshot(self) -> OptimizerSnapshot | None:
+        """Once the job has finished, return its weights unless this worker has them."""
+        reply = self._control.optimizer_snapshots.reply if self._control else None
+        return reply.snapshot if reply and reply.request.final_checksum is not None else None
 
     def is_step_interrupted(self) -> bool:
         return self._node.is_step_interrupted()

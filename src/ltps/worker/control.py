@@ -11,6 +11,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
+from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.placement_messages import DepartureRequested
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
 from ltps.control.rewind_messages import GradientsOffered, RewindQueried
@@ -32,6 +33,7 @@ from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.tensors.layout import Layout
 from ltps.tensors.model import ModelSpec
 from ltps.worker.initial_value_source import InitialValueSource
+from ltps.worker.optimizer_snapshots import OptimizerSnapshots
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
 from ltps.worker.step_records import StepRecords
@@ -52,6 +54,7 @@ class WorkerControl(ScriptSession):
         super().__init__(context)
         self.assignment: Assignment | None = None
         self.restored_states: dict[int, WorkerState] = {}
+        self.optimizer_snapshots = OptimizerSnapshots(context.network)
         self.checkpoint_step: int | None = None
         """The announced step for which this worker has not yet submitted a state."""
         self.flushed_version: int | None = None
@@ -271,6 +274,8 @@ class WorkerControl(ScriptSession):
             if (is_ready or self._clock.now > deadline) and not self.is_retaining_shards:
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(outcome)
+        if self.assignment:
+            self.optimizer_snapshots.send_pending(self.assignment)
         return timer
 
     def _submit_offered_state(self, step: int) -> None:
@@ -279,6 +284,8 @@ class WorkerControl(ScriptSession):
         delay_s = _OFFER_DELAY_TICK_COUNT * self._clock.tick_interval_s
         is_late = self._clock.now - self._announcement_time > delay_s
         if not (self._is_immediate or (is_stopping and is_late and (self.job_step or 0) > step)):
+            return
+        if self.optimizer_snapshots.is_behind(self.script_generation, step):
             return
         if state := self.offers.encode_state(self.script_generation, step, self._is_validated):
             self.checkpoint_step = None
@@ -318,11 +325,16 @@ class WorkerControl(ScriptSession):
             self._has_finished
             and self.job_outcome is not None
             and self.job_outcome.exit_code == ExitCode.FINISHED
-            and not self.has_final_parameters(version)
+            and not self._has_weights(version)
         )
 
     def _has_stale_parameters(self) -> bool:
-        return self._needs_parameters() and not self.has_final_parameters(self.saved_step or 0)
+        return self._needs_parameters() and not self._has_weights(self.saved_step or 0)
+
+    def _has_weights(self, version: int) -> bool:
+        snapshots, saved_step = self.optimizer_snapshots, self.saved_step or 0
+        has_own_weights = snapshots.request_final_weights(self._generation, saved_step)
+        return has_own_weights and self.has_final_parameters(version)
 
     def _defer_outcome(self, outcome: Outcome) -> None:
         self._deferred_outcome = (outcome, self._clock.now + 2 * self._clock.failure_timeout_s)
@@ -396,6 +408,8 @@ class WorkerControl(ScriptSession):
     def _handle_peer_message(self, source: PeerId, message: Message) -> None:
         if isinstance(message, FinalBuffersProvided):
             self._end_final_request(message.buffers)
+        elif isinstance(message, OptimizerSnapshotRequested | OptimizerSnapshotProvided):
+            self.optimizer_snapshots.handle_message(source, message)
         elif not isinstance(message, messages.WorkerStatesReply):
             self._exchange.handle_message(source, message)
         elif self._next_assignment and self._next_assignment.generation == message.generation:
@@ -524,11 +538,12 @@ class WorkerControl(ScriptSession):
     def _send_state(self, state: WorkerState, is_final: bool) -> None:
         if self.assignment is None or self.identity is None:
             raise RuntimeError("a worker state was submitted before the first assignment")
+        state = self.optimizer_snapshots.attach_snapshot(self._generation, state)
         if self._is_unconfirmed():
             self._unconfirmed_states.append((state, is_final))
             return
         self._sent_states.append((state, is_final))
-        is_large = len(state.buffers) + len(state.trainer_state) > _MAX_CONTROL_STATE_SIZE
+        is_large = state.get_byte_count() > _MAX_CONTROL_STATE_SIZE
         server = select_routing(self.assignment.routings, state.step).shard_servers[0]
         self._network.add_peer(server)
         self._network.send_message(

@@ -11,12 +11,14 @@ from typing import Any
 import numpy as np
 
 from ltps.config.schema import DataScope
+from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.relay_paths import RelayPathChecker
 from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT
 from ltps.control.script_messages import BuffersRequested, LoopProgress, RenormalizationEnded
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import Assignment, ExitCode, Outcome, WorkerState
 from ltps.exchange.context import Context
+from ltps.exchange.wire.payloads import StepSummary
 from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, StepPush, TableGradients
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.retained_steps import RetainedSteps
@@ -145,6 +147,27 @@ class WorkerNode:
         """Safe on the caller's thread."""
         plane = self._get_caller_data_plane()
         return plane.averaged_norm if plane else None
+
+    def get_dense_version(self) -> tuple[int, int, StepSummary | None] | None:
+        """Return the generation and version of `dense`. Safe on the caller's thread."""
+        plane = self._get_caller_data_plane()
+        return (plane.context.generation, plane.step, plane.summary) if plane else None
+
+    def set_weights_checksum(self, checksum: int) -> None:
+        if plane := self._get_caller_data_plane():
+            plane.weights_checksum = checksum
+
+    def fetch_optimizer_snapshot(
+        self,
+        request: OptimizerSnapshotRequested,
+        on_ready: Callable[[OptimizerSnapshotProvided | None], None],
+    ) -> None:
+        """Call `on_ready` with the reply, or with None once the caller's generation has ended."""
+        snapshots = self.control.optimizer_snapshots
+        snapshots.request_snapshot(request)
+        self._operation = lambda now: (
+            on_ready(snapshots.reply) if snapshots.reply or self.is_step_interrupted() else math.inf
+        )
 
     def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""

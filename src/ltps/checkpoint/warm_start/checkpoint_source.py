@@ -18,7 +18,7 @@ from ltps.checkpoint.export import SavedCheckpoint, find_newest_local_checkpoint
 from ltps.checkpoint.format import CheckpointError, ParentRun
 from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows, MappedCheckpoint
 from ltps.checkpoint.part_placement import find_saved_home
-from ltps.checkpoint.parts import select_model_buffers
+from ltps.checkpoint.parts import get_optimizer_snapshot, select_model_buffers
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME, SCORE_FILE_NAME
 from ltps.checkpoint.warm_start.plan import (
     DEFAULT_HOME,
@@ -96,7 +96,9 @@ class CheckpointSource:
                 "these stores of ltps 0.1 or 0.2 lack their job's logs, which alone show whether "
                 "it failed; check the model, or pass that job's whole output directory"
             )
-        mapped = MappedCheckpoint(manifest, self._checkpoint.find_shard_parts())
+        states = self._checkpoint.read_worker_states()
+        snapshot = get_optimizer_snapshot(states)
+        mapped = MappedCheckpoint(manifest, self._checkpoint.find_shard_parts(), snapshot)
         unused = {saved.name: saved for saved in manifest.model.parameters}
         by_key = {key: saved for saved in unused.values() for key in (saved.name, *saved.aliases)}
         for parameter in layout.model.parameters:
@@ -116,8 +118,8 @@ class CheckpointSource:
                 f"has none of the model's parameters, but [{format_keys(unused)}]"
             )
         plan.summary.differences += [f"{name!r} was removed" for name in unused]
-        if states := self._checkpoint.read_worker_states():
-            plan.summary.buffers = select_model_buffers(states)
+        plan.summary.buffers = select_model_buffers(states)
+        plan.summary.optimizer_state = snapshot.state if snapshot and layout.worker_rows else b""
         return plan
 
     def _add_parameter(

@@ -14,7 +14,7 @@ from ltps.checkpoint.mapped_checkpoint import ColumnReaders, KeyedRows
 from ltps.checkpoint.part_loader import REMOVED_IDS, get_part_metadata
 from ltps.checkpoint.parts import Buffers, decode_buffers, encode_buffers
 from ltps.checkpoint.tensor_stream import LazyTensor, PieceReader, open_tensors
-from ltps.exchange.assignment import WorkerState
+from ltps.exchange.assignment import OptimizerSnapshot, WorkerState
 from ltps.logs.table_events import ModelNotice
 from ltps.tensors.keyed_store import IDS
 from ltps.tensors.layout import Ids, Layout
@@ -47,6 +47,8 @@ class _Summary(msgspec.Struct):
     buffers: Buffers = {}
     warning: str | None = None
     """Why the source may be a failed job's."""
+    optimizer_state: bytes = b""
+    """As in `OptimizerSnapshot`."""
 
 
 class WarmStartPlan:
@@ -185,6 +187,7 @@ def merge_buffers(
     """Return the initial worker `states` with the saved buffers, and the start-up messages."""
     summary = msgspec.msgpack.decode(patch, type=_Summary)
     merged_states, problems = {}, []
+    snapshot = OptimizerSnapshot(0, 0, b"", data) if (data := summary.optimizer_state) else None
     for index, state in states.items():
         buffers, saved = decode_buffers(state.buffers), summary.buffers
         if summary.is_strict and (unexpected := saved.keys() - buffers.keys()):
@@ -203,7 +206,9 @@ def merge_buffers(
                 summary.differences.append(
                     f"buffer {name!r} changed from shape {shape} to {expected} and starts anew"
                 )
-        merged_states[index] = msgspec.structs.replace(state, buffers=encode_buffers(buffers))
+        merged_states[index] = msgspec.structs.replace(
+            state, buffers=encode_buffers(buffers), optimizer_snapshot=snapshot
+        )
     if problems:
         raise InitialStateError(f"{summary.description}: {'; '.join(problems)}")
     lines = [f"  {difference}" for difference in summary.differences or ["the model is unchanged"]]

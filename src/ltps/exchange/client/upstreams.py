@@ -9,7 +9,7 @@ from ltps.exchange.plans.plan import Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlan, StepPlans
 from ltps.exchange.routing import Routing
 from ltps.exchange.wire.messages import HopState, JoinOffer, Member
-from ltps.exchange.wire.payloads import Description, Provenance, Reply, TileValues
+from ltps.exchange.wire.payloads import Description, Provenance, Reply, StepSummary, TileValues
 from ltps.link.interfaces import Peer, PeerId
 from ltps.tensors.layout import Ids, Values
 
@@ -37,6 +37,7 @@ class Upstreams:
         self.dense_version = -1
         """Of the oldest tile."""
         self.averaged_norm: tuple[int, float] | None = None
+        self.summary: StepSummary | None = None
         self.last_shard: int | None = None
         """See `Upstream`."""
 
@@ -137,6 +138,8 @@ class Upstreams:
             return False
         if header.averaged_norm and header.averaged_norm > (self.averaged_norm or (-1, 0.0)):
             self.averaged_norm = header.averaged_norm
+        if header.summary and (self.summary is None or header.summary.step > self.summary.step):
+            self.summary = header.summary
         tile, version = upstream.tiles[header.bucket], self.tiles[header.bucket].version
         if not upstream.handle_tile(source, header, values):
             return False

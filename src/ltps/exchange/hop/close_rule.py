@@ -164,7 +164,8 @@ class CloseRule:
         """Return the time from which a site lets the bucket close, unless its status changes.
 
         1. A flush waits for everything, and for the eviction of a worker that has exited. At a
-           staleness bound of 0, every step waits for all that can still arrive.
+           staleness bound of 0, every step waits for all that can still arrive, as does every
+           tile of a model with an optimizer that the workers run.
         2. Every worker is waited for in a generation's first step, and in all complete steps.
            Without a deadline, so are the lost chunks of complete steps.
         3. The site's missing fraction must be within the loss limit.
@@ -174,7 +175,11 @@ class CloseRule:
         6. Without an exited worker, the timer sets the pace: each step skips one of its batches.
         """
         inbox, absent_workers = gathering.inbox, status.absent_workers
-        is_exact = inbox.is_flush or (gathering.outstanding and not self._sync.staleness_bound)
+        is_tile = gathering.bucket in self._context.topology.tiles
+        may_carry = self._sync.staleness_bound and not (
+            is_tile and self._context.layout.worker_rows
+        )
+        is_exact = inbox.is_flush or (gathering.outstanding and not may_carry)
         if not (status.missing_workers or status.lost_count or status.partials):
             return math.inf if is_exact else now  # A client's last, empty message is outstanding.
         is_complete = self._inbox.needs_complete_steps

@@ -24,6 +24,7 @@ from ltps.exchange.wire.payloads import (
     Reply,
     Request,
     Stage,
+    StepSummary,
     TileValues,
     encode_workers,
 )
@@ -78,6 +79,9 @@ class Forwarder(Hop):
 
     def _get_settled_step(self) -> int:
         return self.upstream.get_settled_step()
+
+    def _get_summary(self) -> StepSummary | None:
+        return self.upstream.summary
 
     def _get_offer(self, worker_id: PeerId) -> JoinOffer | None:
         own, other = self.roster.offers.get(worker_id), self.upstream.get_offer(worker_id)

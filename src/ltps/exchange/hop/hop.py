@@ -25,6 +25,7 @@ from ltps.exchange.wire.payloads import (
     Reply,
     Request,
     Stage,
+    StepSummary,
     TileValues,
     encode_mask,
 )
@@ -68,6 +69,9 @@ class Hop(abc.ABC):
 
     @abc.abstractmethod
     def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None: ...
+
+    @abc.abstractmethod
+    def _get_summary(self) -> StepSummary | None: ...
 
     @abc.abstractmethod
     def _get_offer(self, worker_id: PeerId) -> JoinOffer | None: ...
@@ -214,7 +218,7 @@ class Hop(abc.ABC):
         if not clients or (tile := self._read_tile(bucket)) is None:
             return
         header, rows = tile
-        if published and not is_exact:
+        if published and not (is_exact or self._context.layout.worker_rows):
             header = msgspec.structs.replace(header, base_version=published.version)
             rows, self._published_tiles[bucket] = (
                 published.approach_values(header.version, rows),
@@ -235,6 +239,8 @@ class Hop(abc.ABC):
     def _send_tile(self, header: TileValues, rows: Rows, clients: list[Client]) -> None:
         context, priority = self._context, priorities.get_tile_priority(header.bucket)
         payloads: dict[int, Payload] = {}
+        if header.bucket == FIRST_TILE and (summary := self._get_summary()):
+            header = msgspec.structs.replace(header, summary=summary)
         for client in clients:
             if header.version >= context.stop_step and not client.knows_next_routing:
                 client.gets_values = False  # Until its next state.

@@ -124,6 +124,7 @@ class Gathering:
             any(item.is_urgent for item in items),
             any(item.needs_complete_steps for item in items),
             idle_count,
+            min((item.reference for item in items if item.reference), default=None),
         )
 
 

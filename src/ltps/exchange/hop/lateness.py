@@ -31,6 +31,8 @@ def can_omit_workers(
     its own gradients whether there is one (journal/bugs/omitted-workers.md). A clipped step's scale
     depends on every worker's gradient.
     """
+    if model.has_worker_optimizers:  # A late worker would miss a published gradient.
+        return False
     if setting is not None:
         return setting
     return not is_clipped and all(

@@ -3,6 +3,7 @@
 import msgspec
 
 from ltps.exchange.owner.clipping import ClippingHistory
+from ltps.exchange.wire.payloads import StepSummary
 
 
 class OwnerHistory(msgspec.Struct, frozen=True):
@@ -12,3 +13,4 @@ class OwnerHistory(msgspec.Struct, frozen=True):
     averaged_norm: tuple[int, float] | None
     absent_steps: dict[int, int]
     """By worker index: follows the last step in which any of its processes was due."""
+    summary: StepSummary | None = None

@@ -34,12 +34,14 @@ from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.wire.messages import ClientState, JoinOffer
 from ltps.exchange.wire.payloads import (
+    FIRST_TILE,
     PRIVATE,
     SHARED,
     Header,
     PartialNorm,
     Request,
     RowsSent,
+    StepSummary,
     TileValues,
 )
 from ltps.link.flows import ChunkCounts, Payload
@@ -129,6 +131,7 @@ class Owner(Hop):
         self._norms = clipping.PartialNorms(context)
         self._clipping = ClippingHistory()
         self._averaged_norm: tuple[int, float] | None = None
+        self._summary: StepSummary | None = None
         self._corrections: dict[int, tuple[Ids, Values]] = {}
         """By tile: the negated estimate of the previous step."""
         self._requested_stop_step = 0
@@ -143,6 +146,7 @@ class Owner(Hop):
             if history.hyperparameters:
                 self._set_hyperparameters(history.hyperparameters)
             self._clipping, self._averaged_norm = copy.copy(history.clipping), history.averaged_norm
+            self._summary = history.summary
             for index, step in history.absent_steps.items():
                 self.roster.absent_steps[index] = max(self.roster.absent_steps.get(index, 0), step)
         self.roster.offers.clear()
@@ -184,7 +188,11 @@ class Owner(Hop):
 
     def _create_history(self, absent_steps: dict[int, int]) -> OwnerHistory:
         return OwnerHistory(
-            self._hyperparameters, copy.copy(self._clipping), self._averaged_norm, absent_steps
+            self._hyperparameters,
+            copy.copy(self._clipping),
+            self._averaged_norm,
+            absent_steps,
+            self._summary,
         )
 
     def _add_savepoint(self) -> None:
@@ -232,6 +240,9 @@ class Owner(Hop):
         unfinished = (step for step, inbox in self._inbox.steps.items() if inbox.unfinished_count)
         steps = self.version, self.mover.get_settled_step(self.version), *unfinished
         return min(steps) if self.is_started else -1
+
+    def _get_summary(self) -> StepSummary | None:
+        return self._summary
 
     def _get_offer(self, worker_id: PeerId) -> JoinOffer | None:
         offer = self.roster.offers.get(worker_id)
@@ -386,6 +397,8 @@ class Owner(Hop):
         if description.hyperparameters not in (b"", self._hyperparameters):
             self._set_hyperparameters(description.hyperparameters)
         current.norm_limit = current.norm_limit or description.norm_limit
+        if bucket == FIRST_TILE and description.reference:
+            self._summary = StepSummary(self.version, self._hyperparameters, description.reference)
         current.segments.update(description.segments)
         is_tile = bucket in self._tile_plans
         rows = Rows(self._tile_plans[bucket]) if is_tile else current.table_rows
@@ -476,6 +489,7 @@ class Owner(Hop):
             self._rows.is_exact = self._open.inbox.is_flush
         self._updater.apply_updates(step, updates, scale)
         if bucket in self._tile_plans:
+            self._updater.clear_unused_rows(step, self._tile_plans[bucket], updates)
             self._tile_versions[bucket] = step + 1
             # A version that may be the last is exact, because scripts keep it.
             self._publish_tile(bucket, is_exact=self._open.inbox.is_flush)

@@ -10,8 +10,9 @@ from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows
 from ltps.logs.exchange_events import GradientDiscarded
 from ltps.tensors.codec import find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
 from ltps.tensors.model import Hyperparameters
+from ltps.tensors.optimizers import NO_GRADIENT
 from ltps.tensors.shard_state import ShardState, can_split_step
 
 MAX_LOGGED_ROW_COUNT = 128
@@ -41,6 +42,10 @@ class Updater:
         self._precision: RowPrecision | None = None
         if context.is_compact:
             self._precision = RowPrecision(context.layout, states[min(states)])
+        layout = context.layout
+        self._is_worker_row = np.zeros(layout.segments[DENSE_SEGMENT].row_count, np.bool_)
+        for rows in map(layout.dense_rows.__getitem__, layout.worker_rows):
+            self._is_worker_row[rows.start : rows.stop] = True
         self.set_hyperparameters([group.options for group in context.layout.model.groups])
 
     def set_hyperparameters(self, hyperparameters: Hyperparameters) -> None:
@@ -143,6 +148,16 @@ class Updater:
                 step,
                 is_continuation,
             )
+
+    def clear_unused_rows(self, step: int, tile: Plan, updates: list[Update]) -> None:
+        """Remove the earlier gradient from those "worker" rows of a tile that `updates` lack."""
+        if not self._context.layout.worker_rows or sum(len(u.ids) for u in updates) == tile.count:
+            return
+        ids, used_ids = tile.ids[: tile.count], [tile.ids[:0], *(item.ids for item in updates)]
+        is_unused = self._is_worker_row[ids] & ~np.isin(ids, np.concatenate(used_ids))
+        for shard, segment, positions in self.split_rows(tile, is_unused.nonzero()[0]):
+            values = np.full((len(positions), DENSE_WIDTH), NO_GRADIENT)
+            self.apply_updates(step, [Update(shard, segment, ids[positions], values)])
 
     def end_shared_rows(self, step: int, segments: Iterable[int]) -> None:
         """Run the optimizer step of the `segments` that have no rows here, and expire rows."""

@@ -107,6 +107,16 @@ class Description(Struct, frozen=True):
     """No step may omit a worker. It holds for all later steps."""
     idle_step_count: int = 0
     """The steps that the worker of `hyperparameters` has spent without a batch in this run."""
+    reference: tuple[int, int] | None = None
+    """If workers run an optimizer: the lowest index among them, and its weights' checksum."""
+
+
+class StepSummary(Struct, frozen=True):
+    """What a worker needs besides the averaged gradient of `step` to run its optimizers."""
+
+    step: int
+    hyperparameters: bytes
+    reference: tuple[int, int] | None
 
 
 class Provenance(Struct, frozen=True):
@@ -171,6 +181,8 @@ class TileValues(Struct, frozen=True, tag=3):
     base_version: int | None = None
     """If it is set, the values are differences from that version."""
     encodings: bytes | None = None
+    summary: StepSummary | None = None
+    """Of the newest closed step, in the first tile."""
 
 
 class PartialNorm(Struct, frozen=True, tag=4):

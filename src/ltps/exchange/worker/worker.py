@@ -26,6 +26,7 @@ from ltps.exchange.wire.payloads import (
     Description,
     Provenance,
     Reply,
+    StepSummary,
     TileValues,
 )
 from ltps.exchange.worker.gradient import Gradient, StepPush, TableGradients
@@ -72,7 +73,9 @@ class WorkerExchange:
         self._announced: tuple[Member, int] | None = None
         self._description: Description | None = None
         """Set while a part of the current step has left."""
-        self._needs_complete_steps = False
+        self._needs_complete_steps = bool(context.layout.worker_rows)
+        self.weights_checksum = 0
+        """Of the weights that this worker updates, in the steps that compare them."""
         layout, options = context.layout, [group.options for group in context.layout.model.groups]
         self._split_segments = {
             item for item in layout.table_segments.values() if can_split_step(layout, item, options)
@@ -106,6 +109,10 @@ class WorkerExchange:
     @property
     def averaged_norm(self) -> tuple[int, float] | None:
         return self._upstream.averaged_norm
+
+    @property
+    def summary(self) -> StepSummary | None:
+        return self._upstream.summary
 
     def get_oldest_version(self) -> int:
         return self._upstream.dense_version
@@ -241,6 +248,7 @@ class WorkerExchange:
             is_flush or norm_limit is not None or self._has_unsplittable_rows(hyperparameters),
             self._needs_complete_steps,
             self.idle_step_count,
+            (context.identity.index, self.weights_checksum) if layout.worker_rows else None,
         )
         if context.topology.has_tables:
             self._send_private_rows()
@@ -278,7 +286,8 @@ class WorkerExchange:
         )
         self.push_dense_rows(gradient)
         self._end_push(description)
-        if push.is_last or self.step >= self._stop_step:
+        # Once it has left, a later gradient could replace the one that it has yet to apply.
+        if (push.is_last and not self.context.layout.worker_rows) or self.step >= self._stop_step:
             self.leave()
         self._record_step(step, push.partition, description.is_flush, is_resent, now)
 

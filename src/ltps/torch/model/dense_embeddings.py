@@ -9,6 +9,7 @@ from torch import Tensor, nn
 
 from ltps.tensors.model import GroupSpec, Initializer, ModelSpec, ParameterSpec
 from ltps.tensors.optimizers import find_restriction
+from ltps.torch.dynamic_embedding import DynamicModule
 from ltps.torch.initializers import uniform_initializer
 from ltps.torch.model.module_names import get_owner
 from ltps.torch.model.table_gradient import has_gradient_hooks
@@ -29,6 +30,15 @@ def find_torchrec_tables(model: nn.Module) -> dict[Tensor, Initializer | None]:
         lookups[config.name].weight: _convert_initializer(config.init_fn)
         for lookups, configs in _iterate_collections(model)
         for config in configs
+    }
+
+
+def find_table_candidates(model: nn.Module) -> set[Tensor]:
+    """Return the weights that become tables if their optimizer supports that."""
+    lookups = (item for item in model.modules() if getattr(item, "sparse", None) is True)
+    dynamic = (item for item in model.modules() if isinstance(item, DynamicModule))
+    return {weight for item in (*lookups, *dynamic) for weight in item.parameters(False)} | {
+        weight for weight in find_torchrec_tables(model) if not has_gradient_hooks(weight)
     }
 
 
@@ -64,7 +74,7 @@ def _get_advice(model: nn.Module, parameter: ParameterSpec, group: GroupSpec | N
     if lookup_count < len(owners):
         return "It is tied to another kind of module, which uses all of its rows."
     if group and (restriction := find_restriction(group, is_table=True)):
-        return f"A table (sparse=True) cannot have its optimizer {group.optimizer}: {restriction}."
+        return f"A table (sparse=True) cannot have its optimizer {group.name}: {restriction}."
     if has_gradient_hooks(model.get_parameter(parameter.name)):
         return "Its gradient hooks expect a dense gradient; move them to the lookup's output."
     return "With sparse=True, only the rows of each batch are exchanged."

@@ -5,10 +5,11 @@ an edit has the same effect only if it is affine and does not depend on the grad
 `clip_grad_norm_` is handed to the shards, and any other edit is refused.
 """
 
+import contextlib
 import functools
 import math
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -86,6 +87,17 @@ class GradientMonitor:
                 "trainer.clip_gradient_norm(), scale gradients before reading their values, or "
                 "change each worker's gradient in parameter.register_hook()"
             )
+
+
+@contextlib.contextmanager
+def suspend_monitor() -> Iterator[None]:
+    """For a block in which the parameters have the averaged gradient."""
+    global _monitor
+    monitor, _monitor = _monitor, None
+    try:
+        yield
+    finally:
+        _monitor = monitor
 
 
 class _WorkerGradient(Tensor):

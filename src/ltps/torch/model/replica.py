@@ -17,6 +17,7 @@ from ltps.torch.model.id_prediction import IdPredictor
 from ltps.torch.model.id_remappers import check_remappers_frozen, find_id_remappers
 from ltps.torch.model.module_names import get_owner
 from ltps.torch.model.nested_ids import support_nested_ids
+from ltps.torch.model.optimizers.worker_optimizers import WorkerOptimizers
 from ltps.torch.model.overlap.pending import PendingParameters
 from ltps.torch.model.overlap.products import WeightProduct
 from ltps.torch.model.overlap.tiles import PushViews, TileSender
@@ -45,6 +46,7 @@ class ModelReplica:
         self.check_lookup: Callable[[bool], None] = lambda _: None
         self._dense_parameters: dict[str, Tensor] = {}
         self._dense: DenseParameters | None = None
+        self.worker_optimizers: WorkerOptimizers | None = None
         self._id_remappers = find_id_remappers(model) if worker_count > 1 else {}
         # The script did not ask for these to become tables, so its other uses must keep working.
         readable_weights = find_torchrec_tables(model)
@@ -88,12 +90,16 @@ class ModelReplica:
 
     def bind_snapshot(self, layout: Layout, snapshot: Values, released_bytes: int = 0) -> None:
         """`released_bytes` is the size of the initial values, tables included."""
+        if self.worker_optimizers:
+            snapshot = self.worker_optimizers.bind_values(layout, snapshot)
         self._dense = DenseParameters(self._dense_parameters, layout, snapshot, released_bytes)
         self._dense_rows = layout.dense_rows
         self._tiles = TileSender(self._dense_parameters, layout)
 
     def record_published_values(self, is_pending: bool = False) -> None:
         if self._dense:
+            if self.worker_optimizers:
+                self.worker_optimizers.load_published_values()
             self._dense.record_published_values(is_pending)
             if is_pending:
                 self.pending.defer_values()

@@ -9,7 +9,7 @@ options that the script itself has changed since the start of its first loop.
 import contextlib
 import copy
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, NoReturn
 
 from torch import Tensor
@@ -20,11 +20,13 @@ from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import GroupSpec, Hyperparameters, ModelSpec, OptimizerKind
 from ltps.tensors.optimizers import find_restriction, select_options
 from ltps.torch.model.optimizer_monitor import add_monitor, monitors
+from ltps.torch.model.optimizers.state_encoding import list_members
+from ltps.torch.model.optimizers.torchrec_wrappers import UnwrappedOptimizers
 from ltps.torch.model.script_optimizers import (
-    OPTIMIZER_KINDS,
     RemoteOptimizer,
     check_optimizer,
     find_other_instances,
+    get_optimizer_kind,
 )
 from ltps.torch.restore.serialization import decode_value, encode_value
 
@@ -61,9 +63,20 @@ class Schedule:
         saved_objects: Sequence[object] = (),
         parameter_names: Mapping[Tensor, str] | None = None,
         emit_notice: Callable[[ModelNotice], None] = lambda notice: None,
+        tables: Container[Tensor] = frozenset(),
     ) -> None:
-        self.optimizers = optimizers
-        self.schedulers = schedulers
+        unwrapped = UnwrappedOptimizers(optimizers)
+        self.optimizers = optimizers = unwrapped.optimizers
+        self.schedulers = schedulers = [*unwrapped.schedulers, *schedulers]
+        self.clipping = unwrapped.clipping
+        self.all_optimizers = [
+            *unwrapped.wrappers,
+            *(member for item in optimizers for member in list_members(item)),
+        ]
+        """With those that wrap `optimizers` and those that they wrap. Any may have a scheduler."""
+        self._kinds = {item: get_optimizer_kind(item, tables) for item in optimizers}
+        self.optimizer_keys: set[tuple[int, str]] = set()
+        """The id of a group and a key that its optimizer's step has changed, which is state."""
         self._script_schedulers = [
             item
             for item in saved_objects
@@ -73,7 +86,7 @@ class Schedule:
         self._parameter_names = parameter_names or {}
         self._emit_notice = emit_notice
         for optimizer in optimizers:
-            check_optimizer(optimizer, self._describe_optimizer(optimizer))
+            check_optimizer(optimizer, self._kinds[optimizer], self._describe_optimizer(optimizer))
         self._check_schedulers()
         self._groups = [(item, group) for item in optimizers for group in item.param_groups]
         self._group_names = [
@@ -98,6 +111,7 @@ class Schedule:
         self._table_names: dict[int, str] = {}
         """By group index: one of the group's tables."""
         self._remote_optimizers: list[RemoteOptimizer] = []
+        self.worker_optimizers: list[RemoteOptimizer] = []
         self._step = 0
         self._has_begun_loop = False
         self._edited_keys: set[tuple[int, str]] = set()
@@ -111,8 +125,12 @@ class Schedule:
 
     def disable_local_updates(self) -> None:
         self._remote_optimizers = [
-            RemoteOptimizer(item, self._describe_optimizer(item)) for item in self.optimizers
+            RemoteOptimizer(item, self._describe_optimizer(item), kind == "worker")
+            for item, kind in self._kinds.items()
         ]
+        self.worker_optimizers = [item for item in self._remote_optimizers if item.is_local]
+        for optimizer in self.all_optimizers:
+            vars(optimizer)["_opt_called"] = True  # Or schedulers warn about the order.
         add_monitor(self)
 
     def close(self) -> None:
@@ -127,7 +145,7 @@ class Schedule:
 
     def check_new_group(self, optimizer: Optimizer, parameters: list[Tensor]) -> None:
         trained = {id(item) for _, group in self._groups for item in group["params"]}
-        if optimizer not in self.optimizers and not trained.isdisjoint(map(id, parameters)):
+        if optimizer not in self.all_optimizers and not trained.isdisjoint(map(id, parameters)):
             raise RuntimeError(
                 f"the script builds a second optimizer, {self._describe_optimizer(optimizer)}, but "
                 "the shards keep the first optimizer of the Trainer; change the options in its "
@@ -136,7 +154,7 @@ class Schedule:
 
     def begin_scheduler_step(self, scheduler: LRScheduler) -> bool:
         """OneCycleLR holds its last value, since a job or a skipped epoch can outlast it."""
-        if scheduler.optimizer not in self.optimizers:
+        if scheduler.optimizer not in self.all_optimizers:
             return True
         if not (self._is_advancing or _holds_scheduler(self.saved_objects, scheduler)):
             if _holds_scheduler(self.schedulers, scheduler):
@@ -156,7 +174,7 @@ class Schedule:
         self._check_schedulers()
         # Unlike other schedulers, it leaves no mark on its optimizer.
         for scheduler in find_other_instances(ReduceLROnPlateau, self._script_schedulers):
-            if scheduler.optimizer in self.optimizers:
+            if scheduler.optimizer in self.all_optimizers:
                 self._refuse_unknown_scheduler(type(scheduler).__name__, scheduler.optimizer)
 
     def warn_of_unused_schedulers(self) -> None:
@@ -172,20 +190,61 @@ class Schedule:
         return [group["params"] for _, group in self._groups]
 
     def get_group_specs(self) -> tuple[GroupSpec, ...]:
-        kinds = [OPTIMIZER_KINDS[type(optimizer)] for optimizer, _ in self._groups]
-        return tuple(map(GroupSpec, kinds, self.get_hyperparameters()))
+        return tuple(
+            GroupSpec(kind, {}, type(item).__name__)
+            if kind == "worker"
+            else GroupSpec(kind, options)
+            for (item, _), options in zip(self._groups, self.get_hyperparameters(), strict=True)
+            for kind in [self._kinds[item]]
+        )
 
     def get_hyperparameters(self) -> Hyperparameters:
         self._check_unmodified()
         self._record_edits()
         groups = [
-            GroupSpec(kind := OPTIMIZER_KINDS[type(optimizer)], select_options(kind, group))
-            for optimizer, group in self._groups
+            GroupSpec(kind, options if kind == "worker" else select_options(kind, group))
+            for (optimizer, group), options in zip(self._groups, self._options, strict=True)
+            for kind in [self._kinds[optimizer]]
         ]
         for index, name in self._table_names.items():
             if reason := find_restriction(groups[index], is_table=True):
                 raise ValueError(f"cannot apply {groups[index].optimizer} to {name!r}: {reason}")
         return [group.options for group in groups]
+
+    @contextlib.contextmanager
+    def substitute_options(self, hyperparameters: Hyperparameters) -> Iterator[None]:
+        """Give the workers' optimizers a step's options, which an idle worker does not have."""
+        own_values, earlier = [], self._read_options()
+        for (item, group), options, own in zip(self._groups, hyperparameters, earlier, strict=True):
+            for name in options.keys() & own.keys() if self._kinds[item] == "worker" else ():
+                if options[name] != own[name]:
+                    own_values.append((group, name, group[name]))
+                    group[name] = _decode_option(options[name])
+        earlier = self._read_options() if own_values else earlier
+        yield
+        self.add_optimizer_keys(
+            (id(group), name)
+            for (_, group), old, new in zip(
+                self._groups, earlier, self._read_options(), strict=True
+            )
+            for name in old.keys() | new.keys()
+            if old.get(name) != new.get(name)
+        )
+        for group, name, value in own_values:
+            if (id(group), name) not in self.optimizer_keys:
+                group[name] = value
+
+    def add_optimizer_keys(self, keys: Iterable[tuple[int, str]]) -> None:
+        if not (keys := set(keys) - self.optimizer_keys):
+            return
+        self.optimizer_keys = self.optimizer_keys | keys  # Another thread may read it.
+        scheduled_ids = _list_group_ids((*self.schedulers, *self._script_schedulers))
+        for optimizer, group in self._groups:
+            if (id(group), "lr") in keys and id(group) in scheduled_ids:
+                raise RuntimeError(
+                    f'{self._describe_optimizer(optimizer)} changes its own "lr", so it cannot '
+                    "have a scheduler"
+                )
 
     def save_snapshot(self) -> None:
         """Make a later `seek_step` back to the current step fast."""
@@ -227,11 +286,11 @@ class Schedule:
         if self._is_replaying_edits:
             return None
         self._record_edits()
-        scheduled = [scheduler.optimizer for scheduler in self._script_schedulers]
+        scheduled_ids = _list_group_ids(self._script_schedulers)
         base_rates = {
             (name, "initial_lr"): (float(group["initial_lr"]), None)
-            for name, (optimizer, group) in zip(self._group_names, self._groups, strict=True)
-            if optimizer in scheduled and "initial_lr" in group
+            for name, (_, group) in zip(self._group_names, self._groups, strict=True)
+            if id(group) in scheduled_ids and "initial_lr" in group
         }
         return self._step, base_rates | {
             (self._group_names[index], option): (
@@ -268,12 +327,12 @@ class Schedule:
 
     def _restore_edited_base_rates(self, edits: _Edits) -> None:
         """A scheduler in `state` has loaded those of the earlier run."""
-        for index, (optimizer, group) in enumerate(self._groups):
+        for index, (_, group) in enumerate(self._groups):
             saved = edits.get((index, "initial_lr"))
             if saved and "initial_lr" in group and saved[0] != float(group["initial_lr"]):
-                offset = sum(item is optimizer for item, _ in self._groups[:index])
                 for scheduler, name, rates in self._base_rates:
-                    if scheduler.optimizer is optimizer:
+                    if id(group) in (group_ids := _list_group_ids([scheduler])):
+                        offset = group_ids.index(id(group))
                         vars(scheduler)[name][offset] = rates[offset]
 
     def _convert_edits(self, edits: _Edits) -> dict[tuple[int, str], Any]:
@@ -293,14 +352,24 @@ class Schedule:
         self._edited_keys = set()
         self._scheduler_attributes = self._read_scheduler_attributes()
         self._initial_snapshot = self._take_snapshot()
-        self._peak_rates = [options["lr"] for options in self._options]
+        self._peak_rates = self.get_rates()[1]
         self._early_decay: tuple[int, int] | None = None
         """The first step at which a scheduler had lowered a rate, and the index of its group."""
         self._has_warned = False
 
     def _read_options(self) -> Hyperparameters:
         """Include the script's own keys, from which it may compute the optimizer's options."""
-        return [_encode_options(OPTIMIZER_KINDS[type(item)], group) for item, group in self._groups]
+        return [
+            _encode_options(self._kinds[item], self._select_hyperparameters(group))
+            for item, group in self._groups
+        ]
+
+    def _select_hyperparameters(self, group: Mapping[str, Any]) -> dict[str, Any]:
+        return {
+            name: value
+            for name, value in group.items()
+            if name != "params" and (id(group), name) not in self.optimizer_keys
+        }
 
     def _record_edits(self) -> None:
         if (options := self._read_options()) == self._options:
@@ -325,7 +394,7 @@ class Schedule:
         """A schedule that was written in epochs runs its course within a job's first steps."""
         if self._early_decay is None:
             for index, (_, group) in enumerate(self._groups):
-                rate = float(group["lr"])
+                rate = _get_rate(group)
                 peak = self._peak_rates[index] = max(self._peak_rates[index], rate)
                 if peak and rate * _EARLY_DECAY_FACTOR <= peak * 1.001:
                     self._early_decay = step, index
@@ -361,10 +430,10 @@ class Schedule:
         """Return the optimizers, groups and schedulers, which no snapshot of variables holds."""
         schedulers = (*self.schedulers, *self._script_schedulers)
         members = [member for item in schedulers for member in _list_members(item)]
-        return [*self.optimizers, *(group for _, group in self._groups), *members]
+        return [*self.all_optimizers, *(group for _, group in self._groups), *members]
 
     def get_rates(self) -> tuple[int, list[float]]:
-        return self._step, [float(group["lr"]) for _, group in self._groups]
+        return self._step, [_get_rate(group) for _, group in self._groups]
 
     def restore_rates(self, saved: tuple[int, list[float]] | None) -> None:
         """A scheduler's function may read variables, which were others while it was recomputed."""
@@ -375,7 +444,8 @@ class Schedule:
         if saved is None:
             self._recompute_rates()
         for (_, group), rate in zip(self._groups, saved[1] if saved else (), strict=False):
-            group["lr"] = rate
+            if self._select_hyperparameters(group).get("lr") is not None:
+                group["lr"] = rate
         self._options = self._read_options()
 
     def _check_unmodified(self) -> None:
@@ -387,11 +457,11 @@ class Schedule:
         for scheduler in self.schedulers:
             if isinstance(scheduler, ReduceLROnPlateau):
                 raise ValueError(f"ReduceLROnPlateau needs a metric. {_SCHEDULER_ADVICE}")
-            if scheduler.optimizer not in self.optimizers:
+            if scheduler.optimizer not in self.all_optimizers:
                 name = type(scheduler).__name__
                 raise ValueError(f"the optimizer of {name} is not in `optimizers`")
         scheduled = [item.optimizer for item in (*self.schedulers, *self._script_schedulers)]
-        for optimizer in self.optimizers:
+        for optimizer in self.all_optimizers:
             # "initial_lr" is no proof: it may be the script's own key, or another library's.
             if optimizer not in scheduled and hasattr(optimizer.step, "_wrapped_by_lr_sched"):
                 self._refuse_unknown_scheduler("learning rate", optimizer)
@@ -407,21 +477,18 @@ class Schedule:
 
     def _describe_optimizer(self, optimizer: Optimizer) -> str:
         name = self._get_first_name(
-            [p for group in optimizer.param_groups for p in group["params"]]
+            [p for group in getattr(optimizer, "param_groups", ()) for p in group["params"]]
         )
         return type(optimizer).__name__ + (f" of {name!r}" if name else "")
 
     def _take_snapshot(self) -> _Snapshot:
-        groups = [
-            {name: value for name, value in group.items() if name != "params"}
-            for _, group in self._groups
-        ]
+        groups = [self._select_hyperparameters(group) for _, group in self._groups]
         states = [scheduler.state_dict() for scheduler in self.schedulers]
         return self._copy_snapshot(_Snapshot(self._step, groups, states))
 
     def _copy_snapshot(self, snapshot: _Snapshot) -> _Snapshot:
         """A wrapper's `state_dict` has its inner scheduler, which must keep the real optimizer."""
-        return copy.deepcopy(snapshot, {id(item): item for item in self.optimizers})
+        return copy.deepcopy(snapshot, {id(item): item for item in self.all_optimizers})
 
     def _load_snapshot(self, max_step: int) -> None:
         earlier = [snapshot for snapshot in self._snapshots if snapshot.step <= max_step]
@@ -429,10 +496,21 @@ class Schedule:
         for scheduler, state in zip(self.schedulers, snapshot.schedulers, strict=True):
             scheduler.load_state_dict(state)
         for (_, group), options in zip(self._groups, snapshot.groups, strict=True):
-            for name in group.keys() - options.keys() - {"params"}:
+            for name in self._select_hyperparameters(group).keys() - options.keys():
                 del group[name]
-            group.update(options)
+            for name in options:
+                if (id(group), name) not in self.optimizer_keys:
+                    group[name] = options[name]
         self._step, self._edited_keys = snapshot.step, set()
+
+
+def _get_rate(group: Mapping[str, Any]) -> float:
+    """Some optimizers have none."""
+    return float(group.get("lr") or 0)
+
+
+def _list_group_ids(schedulers: Iterable[LRScheduler]) -> list[int]:
+    return [id(group) for item in schedulers for group in item.optimizer.param_groups]
 
 
 def _list_members(scheduler: LRScheduler) -> list[LRScheduler]:
@@ -457,6 +535,9 @@ def _holds_scheduler(objects: Sequence[object], scheduler: LRScheduler) -> bool:
 def _encode_options(kind: OptimizerKind, group: Mapping[str, Any]) -> dict[str, Any]:
     """Return comparable copies. Other keys than those of `select_options` become bytes."""
     options = select_options(kind, group)
+    if kind == "worker":
+        options = {name: item for name, item in group.items() if type(item) in (bool, int, float)}
+        options.pop("initial_lr", None)
     for name in group.keys() - options.keys() - set(_UNSAVED_KEYS):
         with contextlib.suppress(TypeError):  # Such as a function.
             options[name] = encode_value(group[name], name)

@@ -80,7 +80,7 @@ class LocalState:
         self._substitutions: list[tuple[Tensor, Tensor, Tensor]] | None = None
         """A buffer, its own values, and those of another worker that it holds instead."""
         self._managed_ids = set(
-            map(id, (*model.modules(), *schedule.optimizers, *schedule.schedulers))
+            map(id, (*model.modules(), *schedule.all_optimizers, *schedule.schedulers))
         )
         """Objects that the Trainer restores by other means, even if they are in `state`."""
         if id(user_state) in self._managed_ids:

@@ -215,6 +215,7 @@ class LoopState:
         return (
             isinstance(self.source, LoaderSource)
             or self._local_state.has_values()
+            or bool(self._local_state.get_schedule().worker_optimizers)
             or (self.counters is not None and self.counters.has_wrappers())
         )
 

@@ -1,0 +1,20 @@
+"""The messages that copy the weights and the state of the optimizers that workers run."""
+
+from ltps.exchange.assignment import OptimizerSnapshot
+from ltps.link.interfaces import Message
+
+
+class OptimizerSnapshotRequested(Message, frozen=True):
+    """Asks the server of shard 0 for its newest snapshot up to `version`."""
+
+    generation: int
+    version: int
+    source_index: int | None = None
+    """The worker to which the server forwards the request unless it has that very version."""
+    final_checksum: int | None = None
+    """Of the sender's weights after the job's end. It needs only weights, and only others."""
+
+
+class OptimizerSnapshotProvided(Message, frozen=True):
+    request: OptimizerSnapshotRequested
+    snapshot: OptimizerSnapshot | None

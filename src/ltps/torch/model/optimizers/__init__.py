@@ -1,0 +1,1 @@
+"""Optimizers that the shards lack: those that the workers run, and TorchRec's wrappers."""

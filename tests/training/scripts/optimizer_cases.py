@@ -1,0 +1,92 @@
+"""A model with one branch for each optimizer that the workers run. Argument: a Case's fields."""
+
+import json
+import os
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytorch_optimizer
+import torch
+from safetensors.torch import save_file
+from torch import nn, optim
+
+import ltps
+
+PATH = Path(__file__)
+SAMPLE_COUNT = 12
+
+
+class Case(NamedTuple):
+    directory: str
+    """Each worker writes its final tower there."""
+    seed: int = 0
+    pause_step: int | None = None
+    """Worker 1 waits there until the directory has the file "continue"."""
+    slow_step: int = 0
+    """The steps from it to `pause_step` leave time for a checkpoint."""
+
+
+class CustomAdamW(optim.AdamW):
+    pass
+
+
+OPTIMIZERS = {
+    "subclass": lambda items: CustomAdamW(items, lr=0.01, eps=1e-4),
+    "lamb": lambda items: pytorch_optimizer.Lamb(items, lr=0.01, eps=1e-4),
+    "adafactor": lambda items: optim.Adafactor(items, lr=0.01),
+    "lion": lambda items: pytorch_optimizer.Lion(items, lr=0.002, weight_decay=0.1),
+    "shampoo": lambda items: pytorch_optimizer.Shampoo(items, lr=0.002, matrix_eps=0.01),
+    "prodigy": lambda items: pytorch_optimizer.Prodigy(items, d0=0.001),
+    "lookahead": lambda items: pytorch_optimizer.Lookahead(optim.NAdam(items, eps=1e-4), k=4),
+    "muon": lambda items: optim.Muon(items, lr=0.0002),
+    "shards": lambda items: optim.AdamW(items, lr=0.01, eps=1e-4),
+    "rarely_used": lambda items: optim.RAdam(items, lr=0.01, weight_decay=0.1),
+}
+
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.table = nn.EmbeddingBag(50, 20, sparse=True)
+        self.tower = nn.ModuleDict({name: nn.Linear(20, 7, name != "muon") for name in OPTIMIZERS})
+
+    def forward(self, ids, step=0):
+        features, targets = self.table(ids), (ids[:, :1] * torch.arange(1, 8)).sin()
+        layers = [item for name, item in self.tower.items() if name != "rarely_used" or step % 3]
+        return sum((layer(features) - targets).square().mean() for layer in layers)
+
+
+def build_training(seed):
+    torch.manual_seed(seed)
+    model = Model()
+    optimizers = [build(list(model.tower[name].parameters())) for name, build in OPTIMIZERS.items()]
+    optimizers.append(optim.Adagrad(model.table.parameters(), lr=0.05, eps=1e-4))
+    return model, optimizers, [optim.lr_scheduler.ExponentialLR(optimizers[1], 0.9)]
+
+
+def generate_global_batch(step):
+    return torch.randint(50, (SAMPLE_COUNT, 3), generator=torch.Generator().manual_seed(step))
+
+
+def wait_at_step(case, trainer):
+    if case.pause_step is None or os.path.exists(f"{case.directory}/continue"):
+        return
+    time.sleep(0.2 if trainer.step_index >= case.slow_step else 0)
+    if trainer.step_index == case.pause_step and trainer.worker_index == 1:
+        Path(case.directory, "waiting").touch()
+        while not os.path.exists(f"{case.directory}/continue"):
+            time.sleep(0.02)
+
+
+if __name__ == "__main__":
+    case = Case(**json.loads(sys.argv[1]))
+    model, *arguments = build_training(case.seed)
+    with ltps.torch.Trainer(model, *arguments) as trainer:
+        for ids in trainer.iterate_batches(
+            lambda partition, step: generate_global_batch(step)[partition :: trainer.worker_count]
+        ):
+            wait_at_step(case, trainer)
+            trainer.minimize_loss(model(ids, trainer.step_index))
+    save_file(model.tower.state_dict(), f"{case.directory}/{trainer.worker_index}.safetensors")
