@@ -42,7 +42,7 @@ $(VENV)/runtime.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
 	touch $@
 
 $(VENV)/development.stamp: pyproject.toml constraints.txt | $(VENV)/bin/pip
-	$(PIP_INSTALL) --editable '.[torch,report,etcd,storage,benchmark,dev,torchrec-test]'
+	$(PIP_INSTALL) --editable '.[torch,report,etcd,storage,lightning,transformers,benchmark,dev,torchrec-test]'
 	$(PIP_INSTALL) --no-deps torchrec
 	$(COMPILE_PACKAGES)
 	touch $@ $(VENV)/runtime.stamp

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
+from ltps.import_hooks import call_after_import
 from ltps.launcher.sources import SourceSnapshot
 from ltps.worker.child_processes import SOURCE_CRC_VARIABLE
 from ltps.worker.client import JobEndedError
@@ -29,6 +30,13 @@ def set_rank_variables(index: int, count: int, local_index: int, local_count: in
     """Set the environment variables by which torchrun identifies a worker."""
     os.environ.update(RANK=str(index), WORLD_SIZE=str(count))
     os.environ.update(LOCAL_RANK=str(local_index), LOCAL_WORLD_SIZE=str(local_count))
+    call_after_import("accelerate.state", _adapt_accelerate)
+
+
+def _adapt_accelerate() -> None:
+    from ltps.torch.integrations.process_group import adapt_accelerate
+
+    adapt_accelerate()
 
 
 def run_script(sources: SourceSnapshot, arguments: Sequence[str]) -> BaseException | None:

@@ -37,6 +37,7 @@ METADATA_FUNCTIONS = {
     *(Tensor.is_floating_point, Tensor.numel, Tensor.requires_grad_, Tensor.size),
     *(Tensor.register_hook, Tensor.register_post_accumulate_grad_hook),
     vars(torch._C.TensorBase)["requires_grad"].__set__,
+    torch._has_compatible_shallow_copy_type,
 }
 _ACCUMULATED_GRADIENT = vars(torch._C.TensorBase)["grad"]
 """The attribute in which autograd accumulates, which `RemoteWeight.grad` hides."""
@@ -72,6 +73,8 @@ class RemoteWeight(nn.Parameter):
         if function in METADATA_FUNCTIONS:
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
+        if _keeps_weight(function, args, kwargs):
+            return args[0]
         if function is torch.autograd.backward:
             return function(*args, **kwargs | {"inputs": _replace_weights(kwargs["inputs"])})
         if function is torch.autograd.grad:
@@ -101,6 +104,17 @@ class RemoteWeight(nn.Parameter):
 
     def __repr__(self) -> str:  # type: ignore[override]
         return f"RemoteWeight({self.table.name!r}, shape={self.table.shape})"
+
+
+def _keeps_weight(function: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
+    """Return whether the call changes nothing, as those of `model.to("cpu")`."""
+    if function == vars(torch._C.TensorBase)["data"].__set__:
+        return args[0] is args[1]
+    if function not in (Tensor.to, Tensor.cpu, Tensor.float) or type(args[0]) is not RemoteWeight:
+        return False
+    probe = torch.empty(0, 0, dtype=torch.float32, device="cpu")
+    with torch._C.DisableTorchFunctionSubclass():
+        return function(probe, *args[1:], **kwargs) is probe
 
 
 def _replace_weights(inputs: Sequence[Any]) -> list[Any]:

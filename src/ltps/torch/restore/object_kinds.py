@@ -130,7 +130,8 @@ def _get_class_kind(cls: type) -> Kind:
     package, is_iterator = module.partition(".")[0], hasattr(cls, "__next__")
     if issubclass(cls, nn.Module):
         return Kind.OBJECT
-    if any(base.__module__.partition(".")[0] in TRANSIENT_PACKAGES for base in cls.__mro__):
+    bases = [base for base in cls.__mro__ if "ltps.torch.integrations" not in base.__module__]
+    if any(base.__module__.partition(".")[0] in TRANSIENT_PACKAGES for base in bases):
         return Kind.TRANSIENT
     if issubclass(cls, GENERATOR_TYPES) and cls.__name__ != "SystemRandom":
         return Kind.GENERATOR

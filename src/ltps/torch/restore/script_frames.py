@@ -14,6 +14,9 @@ TRANSIENT_PACKAGES = frozenset(
 )
 """Their objects display, log or connect. Those of the resumed script stay as they are."""
 _LIBRARY_PACKAGES = TRANSIENT_PACKAGES | {"torch", *sys.stdlib_module_names} - {"__main__"}
+_FRAMEWORKS = ("lightning", "pytorch_lightning", "transformers", "accelerate")
+_FRAMEWORK_ENTRY_POINTS = ("Trainer.fit", "Trainer.train")
+"""An integration restores a framework's loop from the objects that these functions reach."""
 
 
 def is_library(module_name: str) -> bool:
@@ -33,7 +36,10 @@ def generate_frames(outermost_code: CodeType | None) -> Iterator[FrameType]:
     """Yield the script's frames, from the innermost up to `outermost_code`."""
     frame: FrameType | None = sys._getframe()
     while frame := frame and frame.f_back:
-        if not is_library(frame.f_globals.get("__name__", "")):
+        name = frame.f_globals.get("__name__", "")
+        is_framework = name.partition(".")[0] in _FRAMEWORKS
+        is_inner = is_framework and frame.f_code.co_qualname not in _FRAMEWORK_ENTRY_POINTS
+        if not (is_library(name) or is_inner):
             yield frame
             if frame.f_code is outermost_code or frame.f_code.co_name == "<module>":
                 return

@@ -1,0 +1,1 @@
+"""Runs the training loops of other frameworks as workers; see docs/frameworks.md."""
