@@ -13,6 +13,7 @@ from ltps.simulation import Scenario, Simulation, create_config, generate_scenar
 from ltps.simulation.home_generator import add_row_moves
 from ltps.simulation.scenario import Fault
 from ltps.simulation.workload import WorkloadOptions
+from ltps.tensors import memory_limit
 
 WORKLOAD = WorkloadOptions(
     counter_rows_per_step=12,
@@ -120,7 +121,7 @@ def test_read_of_a_move_that_never_happens_is_redirected(monkeypatch):
 
 def test_no_row_moves_to_a_host_without_memory(monkeypatch):
     monkeypatch.setattr(planner, "NEGLIGIBLE_SIZE", 0)
-    monkeypatch.setattr(planner, "read_memory_limit", lambda: (1, 10))
+    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: (1, 10))
     result = Simulation(create_scenario()).run()
 
     assert not result.violations

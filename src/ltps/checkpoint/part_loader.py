@@ -7,7 +7,6 @@ every row and column. A *patch*, which carries the changes of a live shard or a 
 any of them, and may cover only a row's first values.
 """
 
-import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -20,7 +19,7 @@ from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import DENSE_SEGMENT, Ids
-from ltps.tensors.row_store import NO_ROWS
+from ltps.tensors.row_store import NO_ROWS, put_rows
 from ltps.tensors.safetensors_header import Header, TensorEntry
 from ltps.tensors.shard_state import (
     PARAMETERS,
@@ -63,9 +62,8 @@ class _Destination:
         target = self.state.stores[store_name].columns[column]
         if values.shape[1:] != target.shape[1:]:
             target[self.rows, : values.shape[1]] = values
-        else:  # NumPy scatters opaque items several times faster than the rows of a matrix.
-            row_type = np.dtype((np.void, target.itemsize * math.prod(target.shape[1:])))
-            target.reshape(-1).view(row_type).put(self.rows, values.reshape(-1).view(row_type))
+        else:
+            put_rows(target, self.rows, values)
 
 
 @dataclass

@@ -39,6 +39,14 @@ class Placement(msgspec.Struct, frozen=True):
     epoch: int = 0
     """Increases with every change of `routings` or `servers`."""
     rewind: Rewind | None = None
+    standby_indexes: dict[int, int] = {}
+    """By shard: the server that keeps a copy for its owner in the newest routing."""
+
+    def get_standby_pair(self, shard: int) -> tuple[Peer, Peer | None]:
+        """Return the source and the target of that copy."""
+        index = self.standby_indexes.get(shard)
+        target = next((peer for peer in self.servers if peer.index == index), None)
+        return self.routings[-1].shard_servers[shard], target
 
     @property
     def shard_servers(self) -> list[Peer]:
@@ -114,6 +122,7 @@ def get_shared_settings(config: JobConfig) -> dict[str, Any]:
         "cluster.worker_count": config.cluster.worker_count,
         "cluster.shard_count": config.cluster.shard_count,
         "cluster.failure_timeout_s": config.cluster.failure_timeout_s,
+        "checkpoint.standby_interval_step_count": config.checkpoint.standby_interval_step_count,
         "transport.encoding": config.transport.encoding,
         **{f"sync.{key}": value for key, value in config.sync.model_dump().items()},
     }

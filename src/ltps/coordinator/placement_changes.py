@@ -18,6 +18,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
+from ltps.coordinator.placement_standbys import choose_standbys
 from ltps.coordinator.rebalancing import plan_aggregators, plan_shard_moves
 from ltps.exchange.routing import Routing, SlotRange
 from ltps.link.interfaces import Message, Peer
@@ -61,6 +62,7 @@ class PlacementController:
         self._eligible: tuple[list[Peer], list[Peer]] = [], []
         self._balanced_inputs: object = None
         """Those for which the current routing needs no change."""
+        self._standby_inputs: object = None
         self._layout: Layout | None = None
         self._speeds: dict[Peer, float] = {}
 
@@ -120,7 +122,11 @@ class PlacementController:
                 if peer in self._eligible[1]
                 for share in [routing.compute_shares(peer.site).get(peer, 0)]
             ]
-        if servers is previous.servers and routings is previous.routings:
+        standbys, inputs = previous.standby_indexes, (routings[-1].shard_servers, self._eligible[0])
+        if inputs != self._standby_inputs and not is_ending:
+            self._standby_inputs, standbys = inputs, choose_standbys(self._cluster, *inputs)
+        is_unchanged = servers is previous.servers and routings is previous.routings
+        if is_unchanged and standbys == previous.standby_indexes:
             return
         epoch = previous.epoch + 1
         if reasons:
@@ -130,7 +136,9 @@ class PlacementController:
                 PlacementChanged(generation.number, epoch, "; ".join(reasons), indexes, first_step)
             )
         generation.set_placement(
-            msgspec.structs.replace(previous, epoch=epoch, routings=routings, servers=servers)
+            msgspec.structs.replace(
+                previous, epoch=epoch, routings=routings, servers=servers, standby_indexes=standbys
+            )
         )
 
     def _has_started(self, routing: Routing) -> bool:

@@ -25,6 +25,7 @@ from ltps.coordinator.errors import (
 from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
 from ltps.coordinator.placement import place_shards
+from ltps.coordinator.placement_standbys import choose_standbys
 from ltps.coordinator.rebalancing import plan_aggregators
 from ltps.coordinator.replicas import (
     REPLICA_COUNT,
@@ -293,6 +294,7 @@ class RecoveryAttempt:
             routings=[Routing(first_step, owners, plan_aggregators(layout, owners, eligible, {}))],
             partition_sites=self._cluster.membership.indexes.get_partition_sites(),
             servers=list(dict.fromkeys(member.peer for member in servers)),
+            standby_indexes=choose_standbys(self._cluster, owners, owners + spares),
             rewind=plan.rewind if plan else None,
         )
         self._cluster.events.emit(

@@ -1,7 +1,7 @@
 """The owner and the aggregator of one server during one generation, for each of its routings."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ltps.exchange.assignment import Assignment, Delivery
@@ -10,7 +10,7 @@ from ltps.exchange.homes.messages import LateRowsForwarded, MovesAnnounced, Step
 from ltps.exchange.hop.forwarder import Forwarder
 from ltps.exchange.hop.hop import Hop
 from ltps.exchange.hop.inbox import HyperparameterMismatchError
-from ltps.exchange.owner.history import OwnerHistory
+from ltps.exchange.owner.history import OwnerHistory, VersionHistory
 from ltps.exchange.owner.owner import Owner, SnapshotCallback
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.routing import Routing, select_routing
@@ -55,7 +55,7 @@ class ServerExchange:
         assignment: Assignment,
         layout: Layout,
         states: dict[int, ShardState],
-        histories: Sequence[OwnerHistory] = (),
+        histories: dict[int, VersionHistory] | None = None,
     ) -> None:
         """`histories` belong to `states` after a rewind."""
         self._context = Context(node_context, identity, assignment, layout)
@@ -78,7 +78,7 @@ class ServerExchange:
         workers = [item for item in assignment.workers if item.peer_id in self._worker_ids]
         self._add_hops(self._context.derive_context(assignment.routings[0]), workers)
         if owner := self._hops[0].owner:
-            owner.start(list(histories))
+            owner.start([], histories or {})
         self.update_assignment(assignment)
 
     @property
@@ -184,7 +184,7 @@ class ServerExchange:
         self.states |= self.incoming_states
         self.incoming_states = {}
         if owner := self._hops[-1].owner:
-            owner.start([own_history, *histories] if own_history else histories)
+            owner.start([own_history, *histories] if own_history else histories, {})
 
     def record_worker_exit(self, peer_id: PeerId) -> None:
         if peer_id in self._worker_ids:

@@ -209,6 +209,12 @@ class ShardFrozen(Event, tag="shard_frozen"):
     delta_bytes: int
 
 
+class StandbyCopyChanged(Event, tag="standby_copy_changed"):
+    shard: int
+    step: int | None
+    """The copy's first version in a generation; None if the server lacks the memory for it."""
+
+
 class ShardStaged(Event, tag="shard_staged"):
     """The target of a handover holds the whole shard."""
 

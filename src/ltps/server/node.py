@@ -19,6 +19,7 @@ from ltps.control.script_messages import (
 )
 from ltps.control.sequential_messages import SequentialStepsRequired
 from ltps.control.session import SessionNode
+from ltps.control.standby_messages import StandbyData, StandbyDataAcknowledged
 from ltps.control.transfer_progress import ProgressSampler, TransferProgressed
 from ltps.exchange.assignment import Assignment, Delivery, ExitCode, Outcome
 from ltps.exchange.server import ServerExchange
@@ -37,12 +38,17 @@ from ltps.server.optimizer_snapshots import OptimizerSnapshotService
 from ltps.server.restore import ShardRestore
 from ltps.server.rewind import RewindError, RewindSource
 from ltps.server.shard_copy import ShardHost
+from ltps.server.standby import StandbyReceiver, StandbySender
 from ltps.server.store_service import StoreService
+from ltps.tensors.layout import Layout
+from ltps.tensors.memory_limit import has_free_memory
 
 _DOWNLOAD_TIMEOUT_COUNT = 5
 _REPORT_TIMEOUT_COUNT = 0.1
 """A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
+_NEGLIGIBLE_BYTES, _MIN_FREE_MEMORY_FRACTION = 16 << 20, 0.1
+"""With less, a server frees what it keeps for a rewind, before its tables stop growing at 5%."""
 
 _GenerationMessage = DataPlaneMessage | StepRecorded | messages.WorkerStatesRequest
 """These can precede the assignment of their generation."""
@@ -76,6 +82,9 @@ class ServerNode(SessionNode):
         """The newest generation that any coordinator has named. Older ones never run again."""
         self._early_messages: list[tuple[PeerId, Message]] = []
         self._source = RewindSource()
+        self._layout: Layout | None = None
+        self._standby_sender = StandbySender(context, self._clock)
+        self._standbys = StandbyReceiver(context)
         self._deliveries: dict[PeerId, Delivery] = {}
         self._pending_registration: tuple[float, _StatusSender] | None = None
         """Since when it waits for the stores' reports, and what sends it."""
@@ -107,6 +116,8 @@ class ServerNode(SessionNode):
             data_timer = self.data_plane.poll(now)
             if self._handovers and self._handovers.advance_change():
                 data_timer = now
+                self._update_standbys()
+            self._standby_sender.send_pieces(self._generation)
             self._report_deliveries(self.data_plane)
             self._part_creator.create_workers_part(self._assignments.workers.values())
             if self._snapshot_service and 0 in self.data_plane.states:
@@ -145,7 +156,25 @@ class ServerNode(SessionNode):
             return [peer for routing in routings for peer in routing.shard_servers]
         return super()._select_probed_servers()
 
+    def _update_standbys(self) -> None:
+        placement = self._assignments.placement
+        if self.data_plane and self._layout and placement:
+            self._standby_sender.update_streams(placement, self._source.states)
+            self._standbys.follow_placement(placement, self._layout)
+
+    def _limit_rewind_memory(self) -> None:
+        logs = [state.undo_log for state in self._source.states.values()]
+        size = sum(log.size for log in logs)
+        size += sum(copy.state.get_size() for copy in self._standbys.copies.values())
+        if size > _NEGLIGIBLE_BYTES and not has_free_memory(_MIN_FREE_MEMORY_FRACTION):
+            self._standbys.drop_copies()
+            for log in logs:
+                log.clear()
+
     def _handle_tick(self) -> None:
+        if self.data_plane:
+            self._limit_rewind_memory()
+            self._update_standbys()
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s
         self._stores.exchange.expire_downloads(self._clock.tick_interval_s, timeout_s)
         stores = self._stores
@@ -188,7 +217,7 @@ class ServerNode(SessionNode):
                 self._update_stores(message)
             case RewindQueried(generation):
                 self._fence_generations_before(generation)
-                self._send_to_leader(self._source.create_offer(generation))
+                self._send_to_leader(self._source.create_offer(generation, self._standbys.copies))
             case messages.RestoreShards():
                 self._start_restore(message)
             case messages.AssignmentChanged():
@@ -198,6 +227,7 @@ class ServerNode(SessionNode):
             case messages.CheckpointAnnounced():
                 if self._part_creator and message.checkpoint_id.generation == self._generation:
                     self._part_creator.handle_announcement(message)
+                    self._standby_sender.checkpoint_step = message.checkpoint_id.step
             case SequentialStepsRequired():
                 self._send_persistent(message)
             case messages.CopyPart():
@@ -222,6 +252,10 @@ class ServerNode(SessionNode):
         ):
             if self._handovers:
                 self._handovers.handle_peer_message(message)
+        elif isinstance(message, StandbyData):
+            self._standbys.handle_data(source, message)
+        elif isinstance(message, StandbyDataAcknowledged):
+            self._standby_sender.handle_acknowledgment(message)
         elif isinstance(message, WorkerExited):
             if self.data_plane and SequentialStepsRequired not in self._persistent_messages:
                 self.data_plane.record_worker_exit(message.peer_id)
@@ -287,6 +321,7 @@ class ServerNode(SessionNode):
             return
         self._fencing_generation = generation
         self._early_messages = []
+        self._standbys.pause()
         if self._restore:
             self._restore.cancel()
         if self.data_plane:
@@ -296,6 +331,9 @@ class ServerNode(SessionNode):
 
     def _free_source(self) -> None:
         state_bytes, self._source = self._source.get_size(), RewindSource()
+        state_bytes += sum(copy.state.get_size() for copy in self._standbys.copies.values())
+        self._standbys.copies = {}
+        self._standby_sender.clear()
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
             gc.collect()
@@ -312,7 +350,7 @@ class ServerNode(SessionNode):
         else:
             try:
                 restore.states, restore.histories = self._source.restore_shards(
-                    request.source_generation, request.step, request.shards
+                    request, self._standbys.copies
                 )
             except RewindError as failure:
                 self._send_to_leader(messages.RestoreEnded(request.generation, str(failure)))
@@ -334,6 +372,7 @@ class ServerNode(SessionNode):
         else:
             return
         self._update_probed_servers()
+        self._update_standbys()
         if plane := self.data_plane:
             plane.advance_to(change.min_version)
             self._acknowledge_change(plane, change.number)
@@ -364,7 +403,7 @@ class ServerNode(SessionNode):
         restore.cancel()
         self._restore = None
         self._generation, self._deliveries = assignment.generation, {}
-        states = dict(sorted(restore.states.items()))
+        self._layout, states = restore.layout, dict(sorted(restore.states.items()))
         source, self._source = self._source, RewindSource(assignment.generation, states)
         if source.generation == restore.request.source_generation:
             self._source.inherit_records(source, assignment.first_step)

@@ -26,7 +26,7 @@ from ltps.checkpoint.replication import STORAGE_ERRORS, Download, MemorySink, Pa
 from ltps.checkpoint.warm_start.plan import get_patch_name, merge_buffers
 from ltps.control.messages import PartLoaded, RestoreEnded, RestoreShards, StopRequested
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
-from ltps.exchange.owner.history import OwnerHistory
+from ltps.exchange.owner.history import VersionHistory
 from ltps.link.interfaces import Message, NodeContext, T
 from ltps.logs.control_events import ShardRestored
 from ltps.server.store_service import StoreService
@@ -58,7 +58,7 @@ class ShardRestore:
         self.request = request
         self.layout = Layout.from_config(request.model, context.config)
         self.states: dict[int, ShardState] = {}
-        self.histories: list[OwnerHistory] = []
+        self.histories: dict[int, VersionHistory] = {}
         """The caller sets these and `states` for a rewind, which loads only the workers' part."""
         self.worker_states: dict[int, WorkerState] = {}
         self._context = context

@@ -2,9 +2,11 @@
 
 from collections import defaultdict
 
+from ltps.control.messages import RestoreShards
 from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT, ShardsOffered, StepRecorded
 from ltps.exchange.assignment import WorkerState
-from ltps.exchange.owner.history import OwnerHistory
+from ltps.exchange.owner.history import VersionHistory
+from ltps.server.standby import StandbyCopy
 from ltps.tensors.shard_state import ShardState
 
 MAX_RECORD_BYTES_PER_WORKER = 8 << 20
@@ -45,28 +47,41 @@ class RewindSource:
             if record := records.get(first_step):
                 self.initial_records[index] = self._records[index][first_step] = record
 
-    def create_offer(self, next_generation: int) -> ShardsOffered:
-        owned_steps = {shard: list(_get_histories(state)) for shard, state in self.states.items()}
-        record_steps = {index: sorted(records) for index, records in self._records.items()}
-        return ShardsOffered(next_generation, self.generation, owned_steps, {}, record_steps)
+    def create_offer(self, next_generation: int, copies: dict[int, StandbyCopy]) -> ShardsOffered:
+        return ShardsOffered(
+            next_generation,
+            self.generation,
+            {shard: list(self._get_owned_histories(shard)) for shard in self.states},
+            {shard: list(self._get_standby_histories(copy)) for shard, copy in copies.items()},
+            {index: sorted(records) for index, records in self._records.items()},
+        )
 
     def restore_shards(
-        self, generation: int, step: int, shards: list[int]
-    ) -> tuple[dict[int, ShardState], list[OwnerHistory]]:
-        """Return `shards` at version `step` of `generation`. They stay on offer at that version."""
-        histories = []
-        for shard in shards:
-            state = self.states.get(shard) if generation == self.generation else None
-            if state is None or (history := _get_histories(state).get(step)) is None:
-                raise RewindError(
-                    f"version {step} of generation {generation} of shard {shard} is not in memory"
-                )
-            histories.append(history)
-        for shard in shards:
-            self.states[shard].undo_log.restore_version(step)
-        return {shard: self.states[shard] for shard in shards}, histories
+        self, request: RestoreShards, copies: dict[int, StandbyCopy]
+    ) -> tuple[dict[int, ShardState], dict[int, VersionHistory]]:
+        """Return the requested shards, which stay on offer at that version as owned ones."""
+        histories, step = {}, request.step
+        for shard in request.shards:
+            versions = self._get_owned_histories(shard) if shard in self.states else {}
+            if step in versions and request.source_generation == self.generation:
+                self.states[shard].undo_log.restore_version(step)
+            else:
+                versions = self._get_standby_histories(copies[shard]) if shard in copies else {}
+                if step not in versions or request.source_generation != self.generation:
+                    raise RewindError(
+                        f"step {step} of generation {request.source_generation} of shard {shard} "
+                        "is not in memory"
+                    )
+                self.states[shard] = copies.pop(shard).restore_version(self.generation, step)
+            histories[shard] = versions[step]
+        return {shard: self.states[shard] for shard in request.shards}, histories
+
+    def _get_owned_histories(self, shard: int) -> dict[int, VersionHistory]:
+        return _select_complete_versions(self.states[shard].undo_log.get_annotations())
+
+    def _get_standby_histories(self, copy: StandbyCopy) -> dict[int, VersionHistory]:
+        return _select_complete_versions(copy.get_histories(self.generation))
 
 
-def _get_histories(state: ShardState) -> dict[int, OwnerHistory]:
-    """Return that of each version that lacks no batch."""
-    return {key: item for key, item in state.undo_log.get_annotations().items() if item}
+def _select_complete_versions(histories: dict[int, VersionHistory]) -> dict[int, VersionHistory]:
+    return {version: history for version, history in histories.items() if history.is_complete}

@@ -28,7 +28,7 @@ _MAX_ROUND_COUNT = 12
 _MIN_SHRINK_FACTOR = 0.9
 """A copy has caught up once a round is not smaller than the previous one by this factor."""
 _COPY_TIMEOUT_COUNT = 5
-_SNAPSHOT_BYTES_PER_S = 32 << 20
+SNAPSHOT_BYTES_PER_S = 32 << 20
 """It leaves both event loops to the steps. Later rounds must outpace the shard's changes."""
 
 
@@ -120,7 +120,7 @@ class OutgoingCopy:
         self._send_pieces()
 
     def _may_send_piece(self) -> bool:
-        budget = _SNAPSHOT_BYTES_PER_S * (self._host.clock.now - self._start_time)
+        budget = SNAPSHOT_BYTES_PER_S * (self._host.clock.now - self._start_time)
         has_budget = self._round_count > 1 or self._round_size <= budget
         return has_budget and self._sent_count - self._acknowledged_count < WINDOW_RANGE_COUNT
 

@@ -1,11 +1,13 @@
 """Checks each change of a counter cell against what the workers pushed in one generation."""
 
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 import numpy as np
 
 from ltps.config.schema import SyncSection
+from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.link.interfaces import PeerId
 from ltps.logs.exchange_events import StepClosed
 from ltps.simulation.batch_oracle import Batch, BatchOracle
@@ -46,8 +48,12 @@ class CounterOracle:
         }
         self._versions = np.full(len(self._values[ROW_COUNTER_SEGMENT]), -1)
         """Of each row of counters, on whichever shard."""
-        self._estimates: dict[int, np.ndarray] = {}
-        """By shard: what its last step added for late workers, in increments."""
+        self._estimates: dict[tuple[int, int], np.ndarray] = {}
+        """By shard and version: what its last step added for late workers, in increments."""
+        self._late_increments: dict[int, list[tuple[Cell, Batch]]] = defaultdict(list)
+        """By the step that applied them."""
+        self._stop_step = math.inf
+        """A rewind passes the unapplied increments from this step on to the next generation."""
         self._pending: dict[int, dict[Cell, Batch]] = {}
         """The unapplied increments, by step."""
         self._applied_batches: set[Batch] = set()
@@ -56,8 +62,24 @@ class CounterOracle:
         self._pending.setdefault(batch.step, {}).update(dict.fromkeys(cells, batch))
         self._counts["pushed_cells"] += len(cells)
 
+    def continue_rewound(self, source: "CounterOracle", version: int) -> None:
+        """Expect the increments and corrections that `version` of `source` lacked."""
+        steps = range(version - self._bound, version)
+        source._stop_step = steps.start
+        items = [item for step in steps for item in source._pending.get(step, {}).items()]
+        for step in range(version, version + self._bound):
+            items += source._late_increments.get(step, ())
+        for cell, batch in items:
+            if batch.step < version:
+                self._pending.setdefault(batch.step, {})[cell] = batch
+                self._counts["rewound_late_cells"] += 1
+                self._applied_batches |= {batch} & source._applied_batches
+        self._estimates = {key: i for key, i in source._estimates.items() if key[1] == version}
+
     def observe_state(self, state: ShardState, version: int, closed: StepClosed | None) -> None:
         """Check what the step `closed` changed. With None, `state` is the generation's first."""
+        self._estimates.pop((state.shard, version - 2 * MAX_REWIND_STEP_COUNT), None)
+        self._late_increments.pop(version - 2 * MAX_REWIND_STEP_COUNT, None)
         for segment, column_count in self._column_counts.items():
             ids = state.list_ids(segment)
             values = state.read_rows(segment, ids)[:, :column_count]
@@ -69,8 +91,9 @@ class CounterOracle:
             amounts = (values - previous) * closed.divisor
             if segment == DENSE_SEGMENT:  # An estimate that is not subtracted remains in `amounts`.
                 corrected = amounts / (1 + closed.estimate_ratio)
-                amounts = corrected + self._estimates.get(state.shard, 0)
-                self._estimates[state.shard] = corrected * closed.estimate_ratio
+                amounts = corrected + self._estimates.get((state.shard, version - 1), 0)
+                if closed.estimate_ratio:
+                    self._estimates[state.shard, version] = corrected * closed.estimate_ratio
                 self._counts["estimates"] += bool(closed.estimate_ratio)
             local_rows, columns = np.nonzero(~(np.abs(amounts) < INCREMENT_TOLERANCE))
             rows = ids[local_rows]
@@ -99,6 +122,8 @@ class CounterOracle:
                 if not self._pending[step]:
                     del self._pending[step]
                 self._applied_batches.add(batch)
+                if step < closed.step:
+                    self._late_increments[closed.step].append((cell, batch))
                 self._batches.check_increment(batch, amount / closed.divisor)
                 if abs(amount - 1) < INCREMENT_TOLERANCE:
                     return
@@ -114,7 +139,10 @@ class CounterOracle:
     def check_unapplied_increments(self, finished_workers: set[PeerId], stop_step: float) -> None:
         for step, increments in self._pending.items():
             for cell, batch in increments.items():
-                if step < stop_step and batch.worker.peer_id in finished_workers:
+                if (
+                    step < min(stop_step, self._stop_step)
+                    and batch.worker.peer_id in finished_workers
+                ):
                     self._report_violation(
                         f"cell {cell} of {batch.worker.name}, step {step}, was never applied"
                     )
@@ -123,7 +151,7 @@ class CounterOracle:
         """Check that each batch below `stop_step` was applied whole or not at all."""
         for step, increments in self._pending.items():
             for cell, batch in increments.items():
-                if step < stop_step and batch in self._applied_batches:
+                if step < min(stop_step, self._stop_step) and batch in self._applied_batches:
                     self._report_violation(
                         f"the model has a part of the batch of {batch.worker.name} in step {step}, "
                         f"but lacks cell {cell}"

@@ -117,6 +117,10 @@ class Oracle:
             case GenerationStarted():
                 self.checkpoints.check_generation(event)
                 self.counts["rewinds"] += event.is_rewind
+                if event.is_rewind and event.restored_generation is not None:
+                    source = self._get_generation(event.restored_generation).counters
+                    counters = self._get_generation(event.generation).counters
+                    counters.continue_rewound(source, event.first_step)
             case CheckpointSaved():
                 self.checkpoints.check_saved_checkpoint(event)
 
@@ -287,8 +291,9 @@ class Oracle:
             )
         stop_step: float = math.inf
         for _, item in sorted(self._generations.items(), reverse=True):
-            item.counters.check_unapplied_increments(set(self._finished_workers), stop_step)
-            item.counters.check_partial_batches(min(stop_step, saved_step))
+            if item.first_step < stop_step:
+                item.counters.check_unapplied_increments(set(self._finished_workers), stop_step)
+                item.counters.check_partial_batches(min(stop_step, saved_step))
             stop_step = min(stop_step, item.first_step)
         history = generation.histories[DENSE_SEGMENT]
         rows = np.arange(self.workload.options.weight_row_count)

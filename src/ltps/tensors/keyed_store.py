@@ -18,7 +18,7 @@ from ltps.tensors.hashing import READ_ONLY_IDS
 from ltps.tensors.id_probe import ABSENT, find_slot, get_home_slot
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory_limit import read_memory_limit
-from ltps.tensors.row_store import NO_ROWS, BeforeImage, RowStore
+from ltps.tensors.row_store import NO_ROWS, RowStore
 
 IDS = "ids"
 LAST_STEPS = "last_steps"
@@ -29,6 +29,7 @@ Slots = NDArray[np.int32]
 
 _FREE = MIN_STEP - 1
 """The last step of a row that holds no id."""
+_STRUCTURE_NAMES = "row_count", "id_count", "min_live_step", "scan_position"
 _MIN_CAPACITY = 1024
 _REBUILD_LOAD = 0.57
 _MAX_LOAD = 0.8
@@ -104,25 +105,36 @@ class KeyedRowStore(RowStore):
             return
         self.prepare_write(rows, [LAST_STEPS])
         for changes in self.trackers:
-            changes.removed_ids.append(self.columns[IDS][rows])
+            if changes.tracks_removals:
+                changes.removed_ids.append(self.columns[IDS][rows])
         self._update_indexes(_unindex_rows, rows)
         self.columns[LAST_STEPS][rows] = _FREE
         self._free_rows.append(rows)
         self.id_count -= len(rows)
 
-    def get_structure(self) -> dict[str, Any]:
-        names = "row_count", "id_count", "min_live_step", "scan_position"
-        attributes = {name: getattr(self, name) for name in names}
-        return super().get_structure() | {"attributes": attributes, "free": self._free_rows.copy()}
+    def write_rows(self, rows: Ids, columns: dict[str, np.ndarray]) -> None:
+        if (row_count := int(rows.max(initial=0)) + 1) > self.row_count:
+            self._reserve_rows(row_count)
+            self.row_count = row_count
+        super().write_rows(rows, columns)
 
-    def undo_writes(self, images: list[BeforeImage], structure: dict[str, Any]) -> None:
-        super().undo_writes(images, structure)
-        vars(self).update(structure["attributes"], _free_rows=structure["free"].copy())
+    def get_structure(self) -> dict[str, int]:
+        return super().get_structure() | {name: getattr(self, name) for name in _STRUCTURE_NAMES}
+
+    def set_structure(self, structure: dict[str, int]) -> None:
+        super().set_structure(structure)
+        vars(self).update({name: structure[name] for name in _STRUCTURE_NAMES})
         self._maps = {name: self._maps[name] for name in self.columns}
-        if any(IDS in image.columns or LAST_STEPS in image.columns for image in images):
-            self._slots[:], self._next_slots = ABSENT, None
-            rows = np.flatnonzero(self.columns[LAST_STEPS][: self.row_count] != _FREE)
-            _index_rows(self._slots, self.columns[IDS], rows)
+
+    def get_free_rows(self) -> list[Ids]:
+        return self._free_rows.copy()
+
+    def rebuild_index(self, free_rows: list[Ids] | None = None) -> None:
+        is_free = self.columns[LAST_STEPS][: self.row_count] == _FREE
+        self._free_rows = [np.flatnonzero(is_free)] if free_rows is None else free_rows.copy()
+        slot_count = max(_MIN_CAPACITY, 1 << int(self.id_count / _REBUILD_LOAD).bit_length())
+        self._slots, self._next_slots = np.full(slot_count, ABSENT, np.int32), None
+        _index_rows(self._slots, self.columns[IDS], np.flatnonzero(~is_free))
 
     def _find_rows(self, ids: Ids, min_step: int) -> Ids:
         return _find_rows(self._slots, self.columns[IDS], self.columns[LAST_STEPS], min_step, ids)

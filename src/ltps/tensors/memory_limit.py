@@ -29,6 +29,12 @@ def read_memory_limit() -> MemoryLimit:
     return min([MemoryLimit(host.available, host.total), *_read_cgroup_limits()])
 
 
+def has_free_memory(fraction: float, added_bytes: int = 0) -> bool:
+    """Return whether `fraction` of the memory is still available with `added_bytes` in use."""
+    available_bytes, total_bytes = read_memory_limit()
+    return available_bytes - added_bytes > fraction * total_bytes
+
+
 def _read_cgroup_limits() -> Iterator[MemoryLimit]:
     for directory in list_cgroup_directories("memory"):
         for limit_file, usage_file, cache_counters in _CGROUP_NAMES.values():

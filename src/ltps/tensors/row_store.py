@@ -1,9 +1,10 @@
 """Rows stored as named columns, with copy-on-write snapshots, change tracking and undo."""
 
+import math
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -40,7 +41,7 @@ class RowStore:
         self.columns[name] = np.full((self.row_count, *row_shape), 0, dtype)
 
     def get_row_size(self) -> int:
-        return sum(column[:1].nbytes for column in self.columns.values())
+        return _sum_row_sizes(self.columns)
 
     def prepare_write(self, rows: Ids, names: Iterable[str] | None = None) -> None:
         """Announce a change of `rows` (unique), an array that the caller must not modify later.
@@ -56,17 +57,23 @@ class RowStore:
             for changes in self.trackers:
                 changes.add_rows(rows, self.row_count)
 
-    def get_structure(self) -> dict[str, Any]:
-        """Return what `undo_writes` needs besides the before-images."""
+    def write_rows(self, rows: Ids, columns: dict[str, np.ndarray]) -> None:
+        """Overwrite `rows` with an image. Follow this with `set_structure` and `rebuild_index`."""
+        self.prepare_write(rows)
+        for name, values in columns.items():
+            put_rows(self.columns[name], rows, values)
+
+    def get_structure(self) -> dict[str, int]:
+        """Return what describes the store besides the values of its rows."""
         return {"column_count": len(self.columns)}
 
-    def undo_writes(self, images: list[BeforeImage], structure: dict[str, Any]) -> None:
-        """Return to the time of `structure`. `images` are of all later writes, newest first."""
-        self.before_images = None
-        for rows, columns in images:
-            self.prepare_write(rows)
-            for name, values in columns.items():
-                self.columns[name][rows] = values
+    def get_free_rows(self) -> list[Ids]:
+        return []
+
+    def rebuild_index(self, free_rows: list[Ids] | None = None) -> None:
+        """`free_rows` gives the order in which insertions reuse rows."""
+
+    def set_structure(self, structure: dict[str, int]) -> None:
         if not self.snapshots:  # Otherwise later columns stay, with zeros, which means the same.
             self.columns = dict(list(self.columns.items())[: structure["column_count"]])
 
@@ -79,8 +86,9 @@ class RowStore:
 class StoreChanges:
     """Records the changes of a store until it is garbage collected."""
 
-    def __init__(self, store: RowStore) -> None:
+    def __init__(self, store: RowStore, tracks_removals: bool) -> None:
         self.written_count = 0
+        self.tracks_removals = tracks_removals
         self.removed_ids: list[Ids] = [NO_ROWS]
         self._is_written = np.zeros(store.row_count, np.bool_)
         store.trackers.add(self)
@@ -115,6 +123,9 @@ class StoreSnapshot:
         """Of each of `_copies`, and of the next."""
         store.snapshots.add(self)
 
+    def get_row_size(self) -> int:
+        return _sum_row_sizes(self.templates)
+
     def preserve_rows(self, rows: Ids) -> None:
         rows = rows[rows < self.row_count]
         rows = rows[self._copy_numbers[rows] == 0]
@@ -140,6 +151,20 @@ class StoreSnapshot:
             sources = numbers[window] - first_numbers[index]
             values[targets[window]] = self._copies[index][name].take(sources, axis=0)
         return values
+
+
+def _get_row_size(column: np.ndarray) -> int:
+    return column.itemsize * math.prod(column.shape[1:])
+
+
+def _sum_row_sizes(columns: dict[str, np.ndarray]) -> int:
+    return sum(map(_get_row_size, columns.values()))
+
+
+def put_rows(column: np.ndarray, rows: Ids, values: np.ndarray) -> None:
+    """NumPy scatters opaque items several times faster than the rows of a matrix."""
+    row_type = np.dtype((np.void, _get_row_size(column)))
+    column.reshape(-1).view(row_type).put(rows, values.reshape(-1).view(row_type))
 
 
 def split_rows(rows: Ids | range, length: int) -> Iterator[Ids]:

@@ -34,12 +34,17 @@ class ShardSnapshot:
             if isinstance(store, KeyedRowStore)
         }
 
+    def list_stored_rows(self, store_name: str) -> Ids | range:
+        """Like `list_rows`, with the free and the expired rows."""
+        row_count = self.stores[store_name].row_count
+        if not self.changes:
+            return range(row_count)
+        rows = self.changes[store_name].list_written_rows()
+        return rows[: rows.searchsorted(row_count)]  # An undo can shrink the store.
+
     def list_rows(self, store_name: str) -> Ids | range:
         """Return the sorted rows of a store that belong to this snapshot."""
-        store = self.stores[store_name]
-        rows: Ids | range = range(store.row_count)
-        if self.changes:
-            rows = self.changes[store_name].list_written_rows()
+        store, rows = self.stores[store_name], self.list_stored_rows(store_name)
         if (min_live_step := self.min_live_steps.get(store_name)) is None:
             return rows
         live_rows = [
@@ -64,8 +69,9 @@ class ShardSnapshot:
 class ShardChanges:
     """Records which rows of a state change, until it is garbage collected."""
 
-    def __init__(self, state: "ShardState") -> None:
+    def __init__(self, state: "ShardState", tracks_removals: bool = True) -> None:
         self._state = state
+        self._tracks_removals = tracks_removals
         self._changes = self._start_recording()
 
     def get_size(self) -> int:
@@ -83,4 +89,5 @@ class ShardChanges:
         return ShardSnapshot(self._state, changes)
 
     def _start_recording(self) -> dict[str, StoreChanges]:
-        return {name: StoreChanges(store) for name, store in self._state.stores.items()}
+        stores = self._state.stores
+        return {name: StoreChanges(store, self._tracks_removals) for name, store in stores.items()}

@@ -1,5 +1,6 @@
 """Before-images of a shard's recent steps, with which it returns to an earlier version."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
@@ -14,18 +15,21 @@ MIN_BUDGET_BYTES = 256 << 20
 """A larger shard's before-images may take as much memory as the shard."""
 
 
-@dataclass(slots=True)
-class _Savepoint:
+@dataclass(slots=True, eq=False)
+class Savepoint:
     version: int
     annotation: Any
     update_counts: list[Ids]
     """Of the tables."""
-    structures: dict[str, dict[str, Any]]
-    """By store: the result of `get_structure`."""
+    structures: dict[str, dict[str, int]]
+    free_rows: dict[str, list[Ids]]
     images: dict[str, list[BeforeImage]] = field(default_factory=dict)
-    """By store: of the writes until the next savepoint, in their order."""
+    """Of the writes until the next savepoint, in their order."""
     size: int = 0
     """Of `images`, once the next savepoint exists."""
+
+    def has_writes(self) -> bool:
+        return any(self.images.values())
 
 
 class UndoLog:
@@ -33,8 +37,17 @@ class UndoLog:
 
     def __init__(self, state: "ShardState") -> None:
         self._state = state
-        self._savepoints: deque[_Savepoint] = deque()
-        self._size = 0
+        self._savepoints: deque[Savepoint] = deque()
+        self.size = 0
+        self._is_full = False
+
+    @property
+    def newest(self) -> Savepoint | None:
+        return self._savepoints[-1] if self._savepoints else None
+
+    def get_max_step_count(self) -> float:
+        """Return how many steps the byte budget holds, once it is exhausted."""
+        return len(self._savepoints) - 1 if self._is_full else math.inf
 
     def add_savepoint(self, version: int, annotation: Any, max_count: int) -> None:
         """Record that the state has `version` now. It replaces a savepoint of that version."""
@@ -42,14 +55,16 @@ class UndoLog:
         if savepoints:
             last = savepoints[-1]
             last.size = sum(image.size for images in last.images.values() for image in images)
-            self._size += last.size
+            self.size += last.size
         counts = [item.copy() for item in state.update_counts[DENSE_SEGMENT + 1 :]]
         structures = {name: store.get_structure() for name, store in state.stores.items()}
-        savepoints.append(_Savepoint(version, annotation, counts, structures))
+        free_rows = {name: store.get_free_rows() for name, store in state.stores.items()}
+        savepoints.append(Savepoint(version, annotation, counts, structures, free_rows))
         self._start_recording()
         budget = max(MIN_BUDGET_BYTES, state.get_size())
-        while len(savepoints) > max_count or self._size > budget:
-            self._size -= savepoints.popleft().size
+        self._is_full = self.size > budget or (self._is_full and 2 * self.size > budget)
+        while len(savepoints) > max_count or self.size > budget:
+            self.size -= savepoints.popleft().size
 
     def get_annotations(self) -> dict[int, Any]:
         """Return that of each version to which the state can return."""
@@ -57,7 +72,7 @@ class UndoLog:
 
     def clear(self) -> None:
         self._savepoints.clear()
-        self._size = 0
+        self.size = 0
         self._start_recording()
 
     def restore_version(self, version: int) -> None:
@@ -68,11 +83,14 @@ class UndoLog:
         undone = [savepoints.pop()]
         while undone[-1].version != version:
             undone.append(savepoints.pop())
-        self._size -= sum(item.size for item in undone)
+        self.size -= sum(item.size for item in undone)
         target = undone[-1]
         for name, store in state.stores.items():
-            images = [image for item in undone for image in reversed(item.images[name])]
-            store.undo_writes(images, target.structures[name])
+            store.before_images = None
+            for image in (image for item in undone for image in reversed(item.images[name])):
+                store.write_rows(*image)
+            store.set_structure(target.structures[name])
+            store.rebuild_index(target.free_rows[name])
         for counts, saved in zip(
             state.update_counts[DENSE_SEGMENT + 1 :], target.update_counts, strict=True
         ):

@@ -11,6 +11,7 @@ from ltps.exchange.homes.planner import MovePlanner
 from ltps.exchange.homes.transfers import Arrival, Departure, LatePart
 from ltps.exchange.homes.use_counts import IS_LEAVING
 from ltps.exchange.hop.inbox import Inbox, Part
+from ltps.exchange.owner.savepoints import Savepoints
 from ltps.exchange.owner.updater import Update, Updater
 from ltps.exchange.plans.plan import Mask, Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlans
@@ -36,12 +37,14 @@ class RowMover:
         updater: Updater,
         plans: StepPlans,
         inbox: Inbox,
+        savepoints: Savepoints,
     ) -> None:
         self._context = context
         self._states = states
         self._updater = updater
         self._plans = plans
         self._inbox = inbox
+        self._savepoints = savepoints
         self.planner = MovePlanner(context, states)
         self._departures: list[Departure] = []
         """In the order of their steps, until no gradient can follow them."""
@@ -148,7 +151,9 @@ class RowMover:
                 self._send_rows(
                     departure, positions[~departure.is_copied], departure.forwarded_step
                 )
+                departure.shards = np.empty(plan.count, np.int64)
                 for shard, segment, part in self._updater.split_rows(plan, positions):
+                    departure.shards[part] = shard
                     row_moves.remove_rows(self._states[shard], segment, plan.ids[part])
                     self.planner.counts[segment].store.remove_ids(plan.ids[part])
                 departure.has_left = True
@@ -224,6 +229,9 @@ class RowMover:
             LatePart.from_message(rows, message.move_step, topology) for rows in message.parts
         ]
 
+    def add_late_parts(self, parts: list[LatePart]) -> None:
+        self._late_parts += parts
+
     def get_awaited_step(self, stop_step: int) -> int:
         """Return the oldest step whose gradient may follow a move before `stop_step`."""
         items = [(step, item) for (step, _), item in self._arrivals.items() if step < stop_step]
@@ -284,6 +292,14 @@ class RowMover:
                 gradient = part.plan, part.positions, part.values, part.is_selected
                 if rows := departure.take_late_rows(origin_step, *gradient):
                     parts.append(rows)
+                    is_forwarded = isinstance(part, LatePart)
+                    self._savepoints.record_parts(
+                        [LatePart.from_message(rows, departure.step, self._context.topology)],
+                        SHARED,
+                        origin_step,
+                        range(first_step - is_forwarded, departure.step),
+                        departure.split_rows,
+                    )
         step, context = self._get_received_step(departure.step), self._context
         if parts or step > departure.forwarded_step:
             departure.forwarded_step = step

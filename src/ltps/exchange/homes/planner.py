@@ -8,12 +8,13 @@ from ltps.exchange.context import Context
 from ltps.exchange.homes.messages import MovesAnnounced
 from ltps.exchange.homes.use_counts import UseCounts
 from ltps.exchange.hop.inbox import Part
+from ltps.exchange.owner.history import VersionHistory
 from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, split_by_label
 from ltps.exchange.wire.payloads import Keys
 from ltps.link.interfaces import PeerId
 from ltps.tensors import row_moves
 from ltps.tensors.layout import Ids
-from ltps.tensors.memory_limit import read_memory_limit
+from ltps.tensors.memory_limit import has_free_memory
 from ltps.tensors.shard_state import ShardState
 
 MAX_SIZE_RATIO, NEGLIGIBLE_SIZE, MIN_FREE_MEMORY_FRACTION = 2, 16 << 20, 0.2
@@ -54,8 +55,11 @@ class MovePlanner:
         if previous._states.keys() <= self._states.keys():
             self.counts, self._counted_shards = previous.counts, set(previous._states)
 
-    def announce_homes(self, step: int) -> None:
-        """Announce the rows that are away from their default homes at the first `step`."""
+    def announce_homes(self, step: int, restored: dict[int, VersionHistory]) -> None:
+        """Announce the rows that are away from their default homes at the first `step`.
+
+        A shard also keeps the expired rows for which it has a pending gradient in `restored`.
+        """
         context, layout, moves = self._context, self._context.layout, []
         listeners = dict(self._listeners)
         if previous := context.directory.previous_topology:
@@ -69,6 +73,10 @@ class MovePlanner:
                 continue
             for segment, counts in self.counts.items():
                 ids = row_moves.list_ids(state, segment)
+                if segment in state.dynamic_tables and shard in restored:
+                    pending = restored[shard].pending_rows
+                    if arrays := [i.ids.decode_array() for i in pending if i.segment == segment]:
+                        ids = np.unique_counts(np.concatenate([ids, *arrays])).values
                 slots = layout.compute_slots(segment, ids)
                 is_away = layout.default_homes.take(slots) != home
                 if not is_counted:
@@ -111,8 +119,7 @@ class MovePlanner:
                 counts.mark_leaving_rows(ids := ids[is_accepted])
                 moves.append((np.full_like(ids, segment), ids, best_homes[is_accepted]))
         if not version % _MEMORY_CHECK_STEP_COUNT and self._get_shard_size() > NEGLIGIBLE_SIZE:
-            available_bytes, total_bytes = read_memory_limit()
-            self._has_memory = available_bytes > MIN_FREE_MEMORY_FRACTION * total_bytes
+            self._has_memory = has_free_memory(MIN_FREE_MEMORY_FRACTION)
         step = version + self._lead
         is_trained = step < (context.config.job.step_count or math.inf)
         segments, ids, homes = _concatenate_moves(moves if is_trained else [])

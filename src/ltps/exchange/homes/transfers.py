@@ -1,11 +1,12 @@
 """Rows on their way from one owner to another, and the late gradients that follow them."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from ltps.exchange.homes.messages import LateRows
-from ltps.exchange.plans.plan import Mask, Plan, Rows
+from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows, split_by_label
 from ltps.exchange.topology import Topology
 from ltps.exchange.wire.payloads import Keys, RowsSent
 from ltps.link.interfaces import PeerId
@@ -33,7 +34,9 @@ class LatePart:
         return cls(rows.origin_step, move_step, plan, positions, values)
 
     def add_to(self, rows: Rows, scale: float = 1.0) -> None:
-        positions = rows.plan.insert_rows(self.plan.groups, self.plan.ids)
+        positions = self.positions
+        if rows.plan is not self.plan:
+            positions = rows.plan.insert_rows(self.plan.groups, self.plan.ids)
         rows.add_rows(positions, np.float32(scale) * self.values, self.is_selected)
 
 
@@ -49,6 +52,14 @@ class Departure:
     """As in `LateRowsForwarded`."""
     kept_rows: Rows | None = None
     """Their last values, for late workers. The target may wait for those before it has the rows."""
+    shards: Ids = field(default_factory=lambda: NO_POSITIONS)
+    """By position, once they have left: where the rows were."""
+
+    def split_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[int, int, Ids]]:
+        """Like `Updater.split_rows` before the move."""
+        for shard, rows in split_by_label(positions, self.shards[self.find_rows(plan, positions)]):
+            for segment, part in plan.split_segments(rows):
+                yield shard, segment, part
 
     def find_rows(self, plan: Plan, positions: Ids) -> Ids:
         return self.plan.find_positions(plan.ids[positions], plan.groups[positions])

@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.exchange.client.upstream import create_tile_plan
 from ltps.exchange.context import Context
 from ltps.exchange.homes.messages import LateRowsForwarded, StepRequested
@@ -27,8 +26,9 @@ from ltps.exchange.owner.clipping import (
     ClippingHistory,
     compute_clipping_scale,
 )
-from ltps.exchange.owner.history import OwnerHistory
+from ltps.exchange.owner.history import OwnerHistory, VersionHistory
 from ltps.exchange.owner.owned_rows import OwnedRows
+from ltps.exchange.owner.savepoints import Savepoints
 from ltps.exchange.owner.updater import Update, Updater
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan
@@ -114,7 +114,12 @@ class Owner(Hop):
         """It may become the routing's last step, so it does not close yet."""
         self._updater = Updater(context, states)
         self.version = context.first_step
-        self.mover = RowMover(context, states, self._updater, self._plans, self._inbox)
+        self._savepoints = Savepoints(context, states)
+        self._restored_parts: dict[int, list[LatePart]] = {}
+        """By tile: late gradients that the first version of a rewound generation lacks."""
+        self.mover = RowMover(
+            context, states, self._updater, self._plans, self._inbox, self._savepoints
+        )
         self._rows = OwnedRows(
             self._plans,
             self._updater,
@@ -140,9 +145,12 @@ class Owner(Hop):
         self._settled_step = self.version
         self._open = self._create_open_step()
 
-    def start(self, histories: list[OwnerHistory]) -> None:
-        """Publish the first version. `histories` are of owners in the previous routing."""
-        for history in histories:
+    def start(self, histories: list[OwnerHistory], restored: dict[int, VersionHistory]) -> None:
+        """Publish the first version.
+
+        `histories` are of owners in the previous routing, and `restored` of a rewind's shards.
+        """
+        for history in (*histories, *(item.owner for item in restored.values())):
             if history.hyperparameters:
                 self._set_hyperparameters(history.hyperparameters)
             self._clipping, self._averaged_norm = copy.copy(history.clipping), history.averaged_norm
@@ -153,10 +161,15 @@ class Owner(Hop):
         self.is_started = self._has_roster_changed = self._has_reads = True
         self.release_steps()
         if self._context.layout.movable_segments:
-            self.mover.planner.announce_homes(self.version)
+            self.mover.planner.announce_homes(self.version, restored)
         for bucket in self._tile_plans:
             self._publish_tile(bucket, is_exact=True)
-        self._add_savepoint()
+        if restored:
+            self._restored_parts = self._savepoints.restore_version(self.version, restored)
+            self.mover.add_late_parts(self._restored_parts.pop(SHARED, []))
+        else:
+            self._add_savepoint()
+            self._savepoints.complete_versions(self.version)
         self._serve_snapshot_request()
 
     def hold_steps(self, lead_s: float) -> int:
@@ -196,17 +209,22 @@ class Owner(Hop):
         )
 
     def _add_savepoint(self) -> None:
-        history = None if self.lacks_batches else self._create_history({})
-        for state in self._states.values():
-            state.undo_log.add_savepoint(self.version, history, MAX_REWIND_STEP_COUNT)
+        version = self.version
+        self._savepoints.add_version(version, self._create_history({}))
+        for bucket, (positions, values) in self._corrections.items():
+            part = LatePart(version - 1, version, self._tile_plans[bucket], positions, values)
+            self._record_late_parts([part], bucket, version - 1, version)
+
+    def _record_late_parts(
+        self, parts: Sequence[Part | LatePart], bucket: int, origin_step: int, first_version: int
+    ) -> None:
+        versions, split_rows = range(first_version, self.version + 1), self._updater.split_rows
+        self._savepoints.record_parts(parts, bucket, origin_step, versions, split_rows)
 
     def renormalize_rows(self, shard: int, segment: int, ids: Ids) -> None:
         """No worker repeats this after a rewind, so no earlier savepoint stays valid."""
         self._states[shard].renormalize_rows(segment, ids)
-        for state in self._states.values():
-            state.undo_log.clear()
-        if self.published_version == self.version:
-            self._add_savepoint()
+        self._savepoints.remove_versions(self.version, self.published_version == self.version)
 
     def _set_hyperparameters(self, data: bytes) -> None:
         self._hyperparameters = data
@@ -231,7 +249,8 @@ class Owner(Hop):
     @property
     def lacks_batches(self) -> bool:
         """Whether gradient of the closed steps may still arrive, or an estimate is uncorrected."""
-        return self._get_settled_step() < self.version or bool(self._corrections)
+        has_pending_rows = bool(self._corrections or self._restored_parts)
+        return self._get_settled_step() < self.version or has_pending_rows
 
     def _get_open_step(self) -> int:
         return self.published_version
@@ -405,14 +424,17 @@ class Owner(Hop):
         for part in (parts := self._take_parts(gathering)):
             part.add_to(rows)
         for late in self._inbox.list_earlier_gatherings(gathering):
-            self._add_late_parts(rows, self._take_parts(late), self.version - late.step)
+            late_parts = self._take_parts(late)
+            self._record_late_parts(late_parts, bucket, late.step, late.step + 1)
+            self._add_late_parts(rows, late_parts, self.version - late.step)
+        for late_part in self._take_late_parts(bucket):
+            self._record_late_parts([late_part], bucket, late_part.origin_step, late_part.move_step)
+            self._add_late_parts(rows, [late_part], self.version - late_part.origin_step)
         if is_tile:
             self._add_estimate(rows, gathering)
             self._submit_rows(bucket, rows, rows.list_positions())
             return
         self.mover.planner.record_parts(parts)
-        for late_part in self.mover.take_late_parts(self.version) if bucket == SHARED else ():
-            self._add_late_parts(rows, [late_part], self.version - late_part.origin_step)
         plan = self._plans[self.version]
         positions, self._rows.unmarked_step = rows.list_positions(), self.version + 1
         if bucket == SHARED:
@@ -426,6 +448,11 @@ class Owner(Hop):
             positions = positions[~plan.is_private[positions]]
             rows.is_set[positions] = False
         self._submit_rows(bucket, rows, positions)
+
+    def _take_late_parts(self, bucket: int) -> list[LatePart]:
+        if bucket == SHARED:
+            return self.mover.take_late_parts(self.version)
+        return self._restored_parts.pop(bucket, [])
 
     def _add_late_parts(self, rows: Rows, parts: Sequence[Part | LatePart], age: int) -> None:
         """A gradient of a clipped step stays clipped; see `ClippingHistory`."""
@@ -537,10 +564,10 @@ class Owner(Hop):
         self.mover.end_step(self.version)
         self._rows.version = self._rows.shared_version = self.version
         self._open = self._create_open_step()
+        self._add_savepoint()
         self._remove_settled_steps()
         self._prune_plans(self.version)
         self._inbox.changed |= dict.fromkeys(self._open.inbox.gatherings.values())
-        self._add_savepoint()
         self._serve_snapshot_request()
 
     def _remove_settled_steps(self) -> None:
@@ -553,6 +580,7 @@ class Owner(Hop):
             if not steps[step].unfinished_count:
                 del steps[step]
         previous, self._settled_step = self._settled_step, self._get_settled_step()
+        self._savepoints.complete_versions(self._settled_step)
         stop_steps = (member.stop_step for member in self.roster.iterate_members())
         self._has_state_changed |= any(
             step is not None and previous < step <= self._settled_step for step in stop_steps

@@ -8,6 +8,7 @@ import dataclasses
 from collections import deque
 from collections.abc import Callable
 
+from ltps.exchange.assignment import RETAINED_BYTE_LIMIT
 from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, StepPush, TableGradients
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
@@ -16,7 +17,6 @@ from ltps.tensors.model import Hyperparameters
 
 NormLimit = tuple[float, float] | None
 
-RETAINED_BYTE_LIMIT = 128 << 20
 STEP_BYTE_LIMIT = 16 << 20
 """Copying a larger gradient would cost more than 3% of a step that is bound by bandwidth."""
 _PINNED_PUSH_COUNT = 8

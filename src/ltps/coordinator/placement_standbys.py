@@ -1,0 +1,52 @@
+"""Chooses the server of each shard's standby copy."""
+
+from collections import Counter
+
+from ltps.coordinator.cluster import Cluster
+from ltps.exchange.assignment import RETAINED_BYTE_LIMIT
+from ltps.link.interfaces import Peer
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
+
+_LAG_STEP_COUNT = 3
+"""From a round's version until its copy is complete, and from the last version until the fence."""
+
+
+def choose_standbys(cluster: Cluster, owners: list[Peer], servers: list[Peer]) -> dict[int, int]:
+    """Return the index of one of `servers` by shard, or none if no rewind could use the copies."""
+    interval, model = cluster.config.checkpoint.standby_interval_step_count, cluster.model
+    if not interval or model is None or model.has_worker_optimizers:
+        return {}
+    dense_bytes = 4 * DENSE_WIDTH * Layout(model, 1).segments[DENSE_SEGMENT].row_count
+    if (interval + _LAG_STEP_COUNT) * dense_bytes > RETAINED_BYTE_LIMIT:
+        return {}
+    members = [item for item in cluster.membership.members.values() if item.peer.role == "server"]
+    placements = filter(None, (member.known_placement for member in members))
+    latest = max(placements, key=lambda item: (item.generation, item.epoch), default=None)
+    hosts = {member.peer: member.slot.host_id for member in members}
+    return assign_standbys(owners, servers, hosts, latest.standby_indexes if latest else {})
+
+
+def assign_standbys(
+    owners: list[Peer], servers: list[Peer], hosts: dict[Peer, str], previous: dict[int, int]
+) -> dict[int, int]:
+    """Prefer another host, then the owner's site, then few shards and copies, then `previous`."""
+    indexes, owned_counts = {}, Counter(peer.index for peer in owners)
+    loads = owned_counts + Counter(previous.values())
+    for shard, owner in enumerate(owners):
+        loads[previous.get(shard, -1)] -= 1
+        costs = {
+            peer.index: (
+                hosts.get(peer) == hosts.get(owner),
+                peer.site != owner.site,
+                loads[peer.index],
+                peer.index != previous.get(shard),
+                owned_counts[peer.index],
+                (peer.index <= owner.index, peer.index),
+            )
+            for peer in servers
+            if peer != owner
+        }
+        if costs:
+            indexes[shard] = min(costs, key=costs.__getitem__)
+            loads[indexes[shard]] += 1
+    return indexes
