@@ -84,7 +84,7 @@ class ServerNode(SessionNode):
         self._source = RewindSource()
         self._layout: Layout | None = None
         self._standby_sender = StandbySender(context, self._clock)
-        self._standbys = StandbyReceiver(context)
+        self._standbys = StandbyReceiver(context, self._clock)
         self._deliveries: dict[PeerId, Delivery] = {}
         self._pending_registration: tuple[float, _StatusSender] | None = None
         """Since when it waits for the stores' reports, and what sends it."""
@@ -164,8 +164,7 @@ class ServerNode(SessionNode):
 
     def _limit_rewind_memory(self) -> None:
         logs = [state.undo_log for state in self._source.states.values()]
-        size = sum(log.size for log in logs)
-        size += sum(copy.state.get_size() for copy in self._standbys.copies.values())
+        size = sum(log.size for log in logs) + self._standbys.get_size()
         if size > _NEGLIGIBLE_BYTES and not has_free_memory(_MIN_FREE_MEMORY_FRACTION):
             self._standbys.drop_copies()
             for log in logs:
@@ -217,7 +216,7 @@ class ServerNode(SessionNode):
                 self._update_stores(message)
             case RewindQueried(generation):
                 self._fence_generations_before(generation)
-                self._send_to_leader(self._source.create_offer(generation, self._standbys.copies))
+                self._send_to_leader(self._source.create_offer(generation, self._standbys))
             case messages.RestoreShards():
                 self._start_restore(message)
             case messages.AssignmentChanged():
@@ -331,8 +330,8 @@ class ServerNode(SessionNode):
 
     def _free_source(self) -> None:
         state_bytes, self._source = self._source.get_size(), RewindSource()
-        state_bytes += sum(copy.state.get_size() for copy in self._standbys.copies.values())
-        self._standbys.copies = {}
+        state_bytes += self._standbys.get_size()
+        self._standbys.clear()
         self._standby_sender.clear()
         # Callbacks form reference cycles, which would keep the old shards beside the restored ones.
         if state_bytes > _GARBAGE_COLLECTION_THRESHOLD_BYTES:
@@ -350,7 +349,7 @@ class ServerNode(SessionNode):
         else:
             try:
                 restore.states, restore.histories = self._source.restore_shards(
-                    request, self._standbys.copies
+                    request, self._standbys
                 )
             except RewindError as failure:
                 self._send_to_leader(messages.RestoreEnded(request.generation, str(failure)))

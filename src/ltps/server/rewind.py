@@ -6,7 +6,7 @@ from ltps.control.messages import RestoreShards
 from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT, ShardsOffered, StepRecorded
 from ltps.exchange.assignment import WorkerState
 from ltps.exchange.owner.history import VersionHistory
-from ltps.server.standby import StandbyCopy
+from ltps.server.standby import StandbyReceiver
 from ltps.tensors.shard_state import ShardState
 
 MAX_RECORD_BYTES_PER_WORKER = 8 << 20
@@ -47,41 +47,43 @@ class RewindSource:
             if record := records.get(first_step):
                 self.initial_records[index] = self._records[index][first_step] = record
 
-    def create_offer(self, next_generation: int, copies: dict[int, StandbyCopy]) -> ShardsOffered:
-        return ShardsOffered(
-            next_generation,
-            self.generation,
-            {shard: list(self._get_owned_histories(shard)) for shard in self.states},
-            {shard: list(self._get_standby_histories(copy)) for shard, copy in copies.items()},
-            {index: sorted(records) for index, records in self._records.items()},
-        )
+    def create_offer(self, next_generation: int, standbys: StandbyReceiver) -> ShardsOffered:
+        offer = ShardsOffered(next_generation, self.generation)
+        for shard, state in self.states.items():
+            offer.owned_steps[shard] = _list_versions(state.undo_log.get_annotations())
+        for copy in standbys.list_copies():
+            steps = offer.standby_steps.setdefault(copy.state.shard, [])
+            steps += _list_versions(copy.get_histories(self.generation))
+        offer.record_steps.update({index: sorted(item) for index, item in self._records.items()})
+        return offer
 
     def restore_shards(
-        self, request: RestoreShards, copies: dict[int, StandbyCopy]
+        self, request: RestoreShards, standbys: StandbyReceiver
     ) -> tuple[dict[int, ShardState], dict[int, VersionHistory]]:
         """Return the requested shards, which stay on offer at that version as owned ones."""
-        histories, step = {}, request.step
+        states, step = {}, request.step
         for shard in request.shards:
-            versions = self._get_owned_histories(shard) if shard in self.states else {}
-            if step in versions and request.source_generation == self.generation:
-                self.states[shard].undo_log.restore_version(step)
-            else:
-                versions = self._get_standby_histories(copies[shard]) if shard in copies else {}
-                if step not in versions or request.source_generation != self.generation:
-                    raise RewindError(
-                        f"step {step} of generation {request.source_generation} of shard {shard} "
-                        "is not in memory"
-                    )
-                self.states[shard] = copies.pop(shard).restore_version(self.generation, step)
-            histories[shard] = versions[step]
-        return {shard: self.states[shard] for shard in request.shards}, histories
+            is_source = request.source_generation == self.generation
+            if (state := self._restore_shard(shard, step, standbys) if is_source else None) is None:
+                raise RewindError(
+                    f"step {step} of generation {request.source_generation} of shard {shard} is "
+                    "not in memory"
+                )
+            states[shard] = self.states[shard] = state
+        return states, {key: item.undo_log.get_annotations()[step] for key, item in states.items()}
 
-    def _get_owned_histories(self, shard: int) -> dict[int, VersionHistory]:
-        return _select_complete_versions(self.states[shard].undo_log.get_annotations())
+    def _restore_shard(self, shard: int, step: int, standbys: StandbyReceiver) -> ShardState | None:
+        state = self.states.get(shard)
+        if state and step in _list_versions(state.undo_log.get_annotations()):
+            state.undo_log.restore_version(step)
+            return state
+        for copy in standbys.list_copies():
+            versions = _list_versions(copy.get_histories(self.generation))
+            if copy.state.shard == shard and step in versions:
+                standbys.remove_copy(copy)
+                return copy.restore_version(self.generation, step)
+        return None
 
-    def _get_standby_histories(self, copy: StandbyCopy) -> dict[int, VersionHistory]:
-        return _select_complete_versions(copy.get_histories(self.generation))
 
-
-def _select_complete_versions(histories: dict[int, VersionHistory]) -> dict[int, VersionHistory]:
-    return {version: history for version, history in histories.items() if history.is_complete}
+def _list_versions(histories: dict[int, VersionHistory]) -> list[int]:
+    return [version for version, history in histories.items() if history.is_complete]

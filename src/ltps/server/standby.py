@@ -33,6 +33,8 @@ WINDOW_PIECE_COUNT = 4
 MIN_FREE_MEMORY_FRACTION = 0.25
 """A server refuses a copy that would leave it less."""
 _OFFERED_ROUND_COUNT = 2
+_RETIREMENT_TIMEOUT_COUNT = 4
+"""A copy whose stream has ended stays on offer for this long, while its successor is filled."""
 _MAX_LAG_STEP_COUNT = 2
 """A round is of use if the other shards can undo an interval and this many steps."""
 
@@ -216,9 +218,11 @@ class StandbyCopy:
 
 
 class StandbyReceiver:
-    def __init__(self, context: NodeContext) -> None:
-        self.copies: dict[int, StandbyCopy] = {}
+    def __init__(self, context: NodeContext, clock: ActiveClock) -> None:
+        self._copies: dict[int, StandbyCopy] = {}
+        self._retired_times: dict[StandbyCopy, float] = {}
         self._context = context
+        self._clock = clock
         self._scope: tuple[Placement, Layout] | None = None
         """None between generations, when the copies must stay as they were offered."""
         self._queue: deque[tuple[PeerId, StandbyData]] = deque()
@@ -231,15 +235,39 @@ class StandbyReceiver:
 
     def follow_placement(self, placement: Placement, layout: Layout) -> None:
         self._scope = placement, layout
-        self.copies = {
-            shard: copy for shard, copy in self.copies.items() if self._is_due(shard, copy.source)
+        for shard, copy in list(self._copies.items()):
+            if not self._is_due(shard, copy.source):
+                self._retire_copy(shard)
+        self._retired_times = {
+            copy: time
+            for copy, time in self._retired_times.items()
+            if copy.get_histories(placement.generation)
+            and not self._clock.has_elapsed(time, _RETIREMENT_TIMEOUT_COUNT)
         }
         self._handle_queue()
 
+    def _retire_copy(self, shard: int) -> None:
+        if copy := self._copies.pop(shard, None):
+            self._retired_times[copy] = self._clock.now
+
+    def list_copies(self) -> list[StandbyCopy]:
+        return [*self._retired_times, *self._copies.values()]
+
+    def get_size(self) -> int:
+        return sum(copy.state.get_size() for copy in self.list_copies())
+
+    def remove_copy(self, copy: StandbyCopy) -> None:
+        self._retired_times.pop(copy, None)
+        self._copies = {key: item for key, item in self._copies.items() if item is not copy}
+
+    def clear(self) -> None:
+        self._copies, self._retired_times = {}, {}
+
     def drop_copies(self) -> None:
         """Call this when memory is short."""
-        for shard in list(self.copies):
+        for shard in list(self._copies):
             self._refuse_copy(shard)
+        self.clear()
 
     def handle_data(self, source: PeerId, piece: StandbyData) -> None:
         self._queue.append((source, piece))
@@ -254,7 +282,7 @@ class StandbyReceiver:
         while self._queue and self._scope and not self._is_allocating:
             source, piece = self._queue.popleft()
             if piece.shard_size is not None and self._is_due(piece.shard, source):
-                self.copies.pop(piece.shard, None)
+                self._retire_copy(piece.shard)
                 if has_free_memory(MIN_FREE_MEMORY_FRACTION, piece.shard_size):
                     self._allocate_copy(source, piece, self._scope[1])
                     continue
@@ -265,7 +293,9 @@ class StandbyReceiver:
         def add_copy(future: Future[ShardState], now: float) -> None:
             self._is_allocating = False
             if self._is_due(piece.shard, source):
-                self.copies[piece.shard] = StandbyCopy(source, piece.stream_number, future.result())
+                self._copies[piece.shard] = StandbyCopy(
+                    source, piece.stream_number, future.result()
+                )
             self._add_piece(source, piece)
             self._handle_queue()
 
@@ -275,7 +305,7 @@ class StandbyReceiver:
         )
 
     def _add_piece(self, source: PeerId, piece: StandbyData) -> None:
-        copy, is_accepted = self.copies.get(piece.shard), False
+        copy, is_accepted = self._copies.get(piece.shard), False
         if copy and (copy.source, copy.stream_number) == (source, piece.stream_number):
             try:
                 end = piece.end
@@ -291,7 +321,7 @@ class StandbyReceiver:
         self._context.network.send_message(source, reply)
 
     def _refuse_copy(self, shard: int) -> None:
-        self.copies.pop(shard, None)
+        self._copies.pop(shard, None)
         if shard not in self._refused_shards:
             self._refused_shards.add(shard)
             self._context.events.emit(StandbyCopyChanged(shard, None))
