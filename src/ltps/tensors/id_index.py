@@ -7,47 +7,32 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from ltps.tensors.id_probe import ABSENT, get_home_slot
+from ltps.tensors.id_probe import ABSENT, GROUP_STRIDE, find_keys, get_home_slot
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory import NO_ALLOCATION, PREFETCH_DISTANCE, get_pointer, prefetch_address
 
-_GROUP_STRIDE = 0x3C79AC492BA7B653
 
-
-@njit(
-    "i8(i4[::1], i8[:, ::1], i8, i8[:], i8[:], i8[::1], b1)",
-    cache=True,
-    nogil=True,
-    **NO_ALLOCATION,
-)
-def look_up_keys(
-    slots: NDArray[np.int32],
-    keys: Ids,
-    count: int,
-    groups: Ids,
-    ids: Ids,
-    positions: Ids,
-    inserts: bool,
+@njit("i8(i4[::1], i8[:, ::1], i8, i8[:], i8[:], i8[::1])", cache=True, nogil=True, **NO_ALLOCATION)
+def _insert_keys(
+    slots: NDArray[np.int32], keys: Ids, count: int, groups: Ids, ids: Ids, positions: Ids
 ) -> int:
-    """Fill `positions`, and return the new `count` of keys. A negative group omits a key."""
+    """Fill `positions`, and return the new `count` of keys."""
     mask, position = len(slots) - 1, ABSENT
     for index in range(len(ids)):
         group, key_id = groups[min(index, len(groups) - 1)], ids[index]
-        if group < 0:
-            continue
         position += 1  # Senders list the same keys in the same order, which saves a cache miss.
         if position < count and keys[position, 0] == key_id and keys[position, 1] == group:
             positions[index] = position
             continue
         later_id = ids[min(index + PREFETCH_DISTANCE, len(ids) - 1)]
-        later_slot = get_home_slot(slots, later_id + group * _GROUP_STRIDE)
+        later_slot = get_home_slot(slots, later_id + group * GROUP_STRIDE)
         prefetch_address(get_pointer(slots) + slots.itemsize * later_slot)
-        slot = get_home_slot(slots, key_id + group * _GROUP_STRIDE)
+        slot = get_home_slot(slots, key_id + group * GROUP_STRIDE)
         position = slots[slot]
         while position != ABSENT and (keys[position, 0] != key_id or keys[position, 1] != group):
             slot = slot + 1 & mask
             position = slots[slot]
-        if position == ABSENT and inserts:
+        if position == ABSENT:
             slots[slot] = position = count
             keys[count, 0], keys[count, 1] = key_id, group
             count += 1
@@ -84,23 +69,29 @@ class IdIndex:
 
     def find_positions(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         """Return the position of each key, or ABSENT."""
-        return self._look_up_keys(ids, groups, False)
+        return find_keys(self.slots, self.keys, _to_array(groups), ids)
+
+    def find_keys_of(self, other: "IdIndex", positions: Ids) -> Ids:
+        """Like `find_positions`, for the keys at `positions` of `other`."""
+        keys = other.keys.take(positions, 0)
+        return find_keys(self.slots, self.keys, keys[:, 1], keys[:, 0])
 
     def insert_keys(self, ids: Ids, groups: Ids | int = 0) -> Ids:
         """Add the keys that are absent, and return the position of each key."""
         self.reserve_keys(len(ids))
-        return self._look_up_keys(ids, groups, True)
+        return self._insert_keys(ids, groups)
 
     def reserve_keys(self, added_count: int) -> None:
         if self.count + added_count > len(self.keys):
             stored_ids, stored_groups = self.ids, self.groups
             IdIndex.__init__(self, 2 * self.count + added_count)
-            self._look_up_keys(stored_ids, stored_groups, True)
+            self._insert_keys(stored_ids, stored_groups)
 
-    def _look_up_keys(self, ids: Ids, groups: Ids | int, inserts: bool) -> Ids:
-        positions = np.empty(len(ids), np.int64)
-        groups = groups if isinstance(groups, np.ndarray) else np.array([groups])
-        self.count = look_up_keys(
-            self.slots, self.keys, self.count, groups, ids, positions, inserts
-        )
+    def _insert_keys(self, ids: Ids, groups: Ids | int) -> Ids:
+        positions, groups = np.empty(len(ids), np.int64), _to_array(groups)
+        self.count = _insert_keys(self.slots, self.keys, self.count, groups, ids, positions)
         return positions
+
+
+def _to_array(groups: Ids | int) -> Ids:
+    return groups if isinstance(groups, np.ndarray) else np.array([groups])

@@ -14,8 +14,7 @@ import numba
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from ltps.tensors.hashing import READ_ONLY_IDS
-from ltps.tensors.id_probe import ABSENT, find_slot, get_home_slot
+from ltps.tensors.id_probe import ABSENT, find_keys, find_slot, get_home_slot
 from ltps.tensors.layout import Ids
 from ltps.tensors.memory_limit import read_memory_limit
 from ltps.tensors.row_store import NO_ROWS, RowStore
@@ -31,6 +30,7 @@ _FREE = MIN_STEP - 1
 """The last step of a row that holds no id."""
 _STRUCTURE_NAMES = "row_count", "id_count", "min_live_step", "scan_position"
 _MIN_CAPACITY = 1024
+_NO_GROUP = np.zeros(1, np.int64)
 _REBUILD_LOAD = 0.57
 _MAX_LOAD = 0.8
 # At these rates, the next index is cleared at a load of 0.6, and complete at 0.69.
@@ -137,7 +137,10 @@ class KeyedRowStore(RowStore):
         _index_rows(self._slots, self.columns[IDS], np.flatnonzero(~is_free))
 
     def _find_rows(self, ids: Ids, min_step: int) -> Ids:
-        return _find_rows(self._slots, self.columns[IDS], self.columns[LAST_STEPS], min_step, ids)
+        rows = find_keys(self._slots, self.columns[IDS][:, None], _NO_GROUP, ids)
+        if min_step > MIN_STEP:
+            rows[self.columns[LAST_STEPS].take(rows) < min_step] = ABSENT
+        return rows
 
     def _update_indexes(self, kernel: Any, rows: Ids) -> None:
         kernel(self._slots, self.columns[IDS], rows)
@@ -238,31 +241,6 @@ class KeyedRowStore(RowStore):
         for name, column in state["columns"].items():
             self.add_column(name, column.shape[1:], column.dtype)
             self.columns[name][: len(column)] = column
-
-
-@numba.njit(
-    numba.int64[::1](
-        numba.int32[::1], numba.int64[::1], numba.int32[::1], numba.int64, READ_ONLY_IDS
-    ),
-    cache=True,
-    nogil=True,
-)
-def _find_rows(slots: Slots, ids: Ids, last_steps: Slots, min_step: int, queries: Ids) -> Ids:
-    rows = np.empty(len(queries), np.int64)
-    # Loops without data-dependent branches overlap their cache misses; most ids need no probing.
-    for index in range(len(queries)):
-        rows[index] = slots[get_home_slot(slots, queries[index])]
-    home_ids = np.empty(len(queries), np.int64)
-    for index in range(len(queries)):
-        home_ids[index] = ids[rows[index]]
-    for index in range(len(queries)):
-        if rows[index] != ABSENT and home_ids[index] != queries[index]:
-            rows[index] = slots[find_slot(slots, ids, queries[index])]
-    if min_step > MIN_STEP:
-        for index in range(len(queries)):
-            if last_steps[rows[index]] < min_step:
-                rows[index] = ABSENT
-    return rows
 
 
 @numba.njit("void(i4[::1], i8[::1], i8[::1])", cache=True, nogil=True)

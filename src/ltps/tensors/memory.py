@@ -83,5 +83,5 @@ def prefetch_address(typing_context: Any, address: Any) -> Any:
 def prefetch_later_row(matrix: np.ndarray, rows: np.ndarray, index: int) -> None:
     """In a loop over `matrix[rows[index]]`, start loading the first block of a later row."""
     row = rows[np.uint64(min(index + PREFETCH_DISTANCE, len(rows) - 1))]
-    for offset in range(0, 4 * MAX_BLOCK_WIDTH, CACHE_LINE_SIZE):
+    for offset in range(0, min(matrix.strides[0], 4 * MAX_BLOCK_WIDTH), CACHE_LINE_SIZE):
         prefetch_address(get_pointer(matrix) + row * matrix.strides[0] + offset)

@@ -14,6 +14,7 @@ import numpy as np
 from numba import boolean, float32, float64, int64
 
 from ltps.tensors.layout import Ids, Values
+from ltps.tensors.memory import prefetch_later_row
 
 _MATRIX = float32[:, ::1]
 _INDICES = numba.types.Array(int64, 1, "C", readonly=True)
@@ -41,6 +42,7 @@ def update_sgd(
     nesterov: bool,
 ) -> None:
     for i, row in enumerate(rows):
+        prefetch_later_row(parameters, rows, i)
         gain = np.float32(1 if counts[i] == 1 else 1 - dampening)
         for j in range(parameters.shape[1]):
             value = sign * gradient[i, j] + weight_decay * parameters[row, j]
@@ -92,6 +94,8 @@ def update_adagrad(
     """Row-wise Adagrad if `square_sum` has one column; both rules agree for rows of width 1."""
     width = parameters.shape[1]
     for i, row in enumerate(rows):
+        prefetch_later_row(parameters, rows, i)
+        prefetch_later_row(square_sum, rows, i)
         step_size = np.float32(learning_rate / (1 + (counts[i] - 1) * learning_rate_decay))
         if square_sum.shape[1] == width:
             for j in range(width):
@@ -128,6 +132,10 @@ def update_adam(
     gain1, gain2, decay2 = np.float32(1 - beta1), np.float32(1 - beta2), np.float32(beta2)
     step_size = offset = np.float32(0)
     for i, row in enumerate(rows):
+        if is_sparse:
+            prefetch_later_row(parameters, rows, i)
+            prefetch_later_row(first_moment, rows, i)
+            prefetch_later_row(second_moment, rows, i)
         if i == 0 or counts[i] != counts[i - 1]:
             correction = math.sqrt(1 - beta2 ** float(counts[i]))
             step_size = np.float32(learning_rate * correction / (1 - beta1 ** float(counts[i])))

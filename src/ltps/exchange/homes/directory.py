@@ -145,12 +145,12 @@ class Directory:
         for segment, part in split_by_label(np.arange(len(ids)), segments):
             if store := self._entries.get(segment):
                 rows, columns = store.find_rows(ids[part]), store.columns
-                rows, part = rows[rows != ABSENT], part[rows != ABSENT]
-                has_moved = columns[LAST_STEPS][rows] <= step
-                homes[part] = np.where(
-                    has_moved, columns[_HOMES][rows], columns[_PREVIOUS_HOMES][rows]
-                )
-        return self._layout.slot_shards[homes, slots]
+                found = (rows != ABSENT).nonzero()[0]
+                rows, part = rows[found], part[found]
+                homes[part] = columns[_HOMES][rows]
+                unmoved = (columns[LAST_STEPS][rows] > step).nonzero()[0]
+                homes[part[unmoved]] = columns[_PREVIOUS_HOMES][rows[unmoved]]
+        return self._layout.slot_shards.take(homes * len(self._layout.default_homes) + slots)
 
     def locate_owners(self, segments: Ids, ids: Ids, step: int) -> Ids:
         return self._topology.get_server_numbers(self.locate_shards(segments, ids, step))

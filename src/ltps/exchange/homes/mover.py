@@ -59,7 +59,7 @@ class RowMover:
         is_leaving = np.zeros(len(positions), np.bool_)
         for departure in self._departures:
             if departure.step == step:
-                is_leaving |= departure.find_rows(plan, positions) != ABSENT
+                is_leaving |= departure.plan.find_keys_of(plan, positions) != ABSENT
         return is_leaving
 
     def find_arriving_rows(self, plan: Plan, positions: Ids, step: int) -> Mask:
@@ -67,9 +67,7 @@ class RowMover:
         is_arriving = np.zeros(len(positions), np.bool_)
         for move_step, sources in self._context.directory.arrivals.items():
             for rows in sources.values() if move_step <= step else ():
-                is_arriving |= (
-                    rows.find_positions(plan.ids[positions], plan.groups[positions]) != ABSENT
-                )
+                is_arriving |= rows.find_keys_of(plan, positions) != ABSENT
         return is_arriving
 
     def read_departed_rows(self, plan: Plan, positions: Ids) -> tuple[Ids, Rows | None]:
@@ -84,7 +82,7 @@ class RowMover:
         missing = positions[~is_own]
         for departure in reversed(self._departures):
             if departure.kept_rows and len(missing):
-                sources = departure.find_rows(plan, missing)
+                sources = departure.plan.find_keys_of(plan, missing)
                 is_kept = sources != ABSENT
                 rows.store_rows(missing[is_kept], departure.kept_rows.gather_rows(sources[is_kept]))
                 missing = missing[~is_kept]

@@ -57,18 +57,17 @@ class Departure:
 
     def split_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[int, int, Ids]]:
         """Like `Updater.split_rows` before the move."""
-        for shard, rows in split_by_label(positions, self.shards[self.find_rows(plan, positions)]):
+        for shard, rows in split_by_label(
+            positions, self.shards[self.plan.find_keys_of(plan, positions)]
+        ):
             for segment, part in plan.split_segments(rows):
                 yield shard, segment, part
-
-    def find_rows(self, plan: Plan, positions: Ids) -> Ids:
-        return self.plan.find_positions(plan.ids[positions], plan.groups[positions])
 
     def take_late_rows(
         self, origin_step: int, plan: Plan, positions: Ids, values: Values, is_selected: Mask
     ) -> LateRows | None:
         """Deselect and return those of a gradient's rows that have left."""
-        is_taken = is_selected & (self.find_rows(plan, positions) != ABSENT)
+        is_taken = is_selected & (self.plan.find_keys_of(plan, positions) != ABSENT)
         if not is_taken.any():
             return None
         is_selected &= ~is_taken

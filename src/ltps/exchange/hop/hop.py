@@ -256,7 +256,7 @@ class Hop(abc.ABC):
     def _send_reply(self, plan: StepPlan, read: Read, stage: Stage, version: int) -> None:
         """Send the values that the client lacks, and remove a final read from `plan`."""
         is_new, is_final = plan.revisions[read.positions] > read.revision, stage == Stage.FINAL
-        positions = read.positions[is_new]
+        positions = read.positions.compress(is_new)
         reply = Reply(
             plan.step,
             read.number,

@@ -56,7 +56,7 @@ class OwnedRows:
                 continue
             for update in updates:
                 positions = plan.find_positions(update.ids, update.segment)
-                plan.revisions[positions[positions != ABSENT]] = 0
+                plan.revisions[positions.compress(positions != ABSENT)] = 0
             if not is_splittable[1:].all():  # Momentum, expiry or eviction.
                 is_volatile = (plan.revisions[: plan.count] > 0) & ~is_splittable[plan.groups]
                 for part, values in self._updater.read_rows(plan, is_volatile.nonzero()[0]):
@@ -72,9 +72,9 @@ class OwnedRows:
                     plan.discard_values()
 
     def _send_final_reply(self, plan: StepPlan, read: Read) -> None:
-        positions = read.positions[plan.revisions[read.positions] == 0]
         if plan.step > self.version and self._find_private_rows(plan, read.positions, 1).any():
             return
+        positions = read.positions.compress(plan.revisions[read.positions] == 0)
         if self._mover.find_arriving_rows(plan, positions, self._updater.home_step).any():
             return
         positions, departed_rows = self._mover.read_departed_rows(plan, positions)
@@ -84,11 +84,11 @@ class OwnedRows:
         self._load_rows(plan, positions)
         for _, part in plan.split_segments(departed_rows.list_positions()):
             self._store_rows(plan, part, departed_rows.gather_rows(part))
-        unmarked = read.positions[plan.stages[read.positions] != Stage.FINAL]
+        unmarked = read.positions.compress(plan.stages[read.positions] != Stage.FINAL)
         plan.stages[unmarked] = Stage.FINAL
         following = self._plans.get(plan.step + 1)
         if self.unmarked_step <= plan.step < self.last_step and following and following.count:
-            is_unread = self._find_rows(plan, unmarked, following) == ABSENT
+            is_unread = following.find_keys_of(plan, unmarked) == ABSENT
             is_unread &= ~self._mover.find_leaving_rows(plan, unmarked, following.step)
             plan.is_private[unmarked] = (
                 is_unread & self._updater.is_splittable[plan.groups[unmarked]]
@@ -102,25 +102,22 @@ class OwnedRows:
         reads = (read for read in plan.reads if read.stage < stage) if plan else iter(())
         if plan is None or plan.step > self.last_step or (read := next(reads, None)) is None:
             return False
-        positions = read.positions[plan.revisions[read.positions] == 0]
-        positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]
+        positions = read.positions.compress(plan.revisions[read.positions] == 0)
         if previous := self._plans.get(plan.step - 1):  # A step changes the rows that it reads.
-            positions = positions[self._find_rows(plan, positions, previous) == ABSENT]
+            positions = positions.compress(previous.find_keys_of(plan, positions) == ABSENT)
         if stage == Stage.EARLY:
-            positions = positions[~self._find_private_rows(plan, positions, 2)]
+            positions = positions.compress(~self._find_private_rows(plan, positions, 2))
+        positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]
         self._load_rows(plan, positions)
         self._send_reply(plan, read, stage, self.version)
         return True
-
-    def _find_rows(self, plan: StepPlan, positions: Ids, other: StepPlan) -> Ids:
-        return other.find_positions(plan.ids[positions], plan.groups[positions])
 
     def _find_private_rows(self, plan: StepPlan, positions: Ids, age: int) -> Mask:
         """Return which of `positions` are private in the step that is `age` steps earlier."""
         earlier = self._plans.get(plan.step - age)
         if earlier is None or not earlier.is_private.any():
             return np.zeros(len(positions), np.bool_)
-        earlier_positions = self._find_rows(plan, positions, earlier)
+        earlier_positions = earlier.find_keys_of(plan, positions)
         return earlier.is_private[earlier_positions] & (earlier_positions != ABSENT)
 
     def _load_rows(self, plan: StepPlan, positions: Ids) -> None:

@@ -445,7 +445,7 @@ class Owner(Hop):
                 or is_splittable[plan.groups[plan.is_private[: plan.count]]].all()
             ):
                 return  # A table has gained momentum since its rows were marked.
-            positions = positions[~plan.is_private[positions]]
+            positions = positions.compress(~plan.is_private[positions])
             rows.is_set[positions] = False
         self._submit_rows(bucket, rows, positions)
 

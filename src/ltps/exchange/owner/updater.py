@@ -7,7 +7,7 @@ import numpy as np
 
 from ltps.exchange.compact.row_precision import RowPrecision
 from ltps.exchange.context import Context
-from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows
+from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows, list_windows, sort_by_label
 from ltps.logs.exchange_events import GradientDiscarded
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
@@ -80,11 +80,8 @@ class Updater:
                 continue
             keys = plan.groups[part], plan.ids[part]
             labels = self._context.directory.locate_shards(*keys, self.home_step)
-            counts = np.bincount(labels)
-            shards = counts.nonzero()[0]
-            stops = counts[shards].cumsum().tolist()
-            windows = list(zip(shards.tolist(), map(slice, [0, *stops], stops), strict=True))
-            yield segment, part[labels.astype(np.uint16).argsort(kind="stable")], windows
+            part, stops = sort_by_label(part, labels)
+            yield segment, part, list_windows(stops)
 
     def read_rows(self, plan: Plan, positions: Ids) -> Iterator[tuple[Ids, Values]]:
         """Yield parts of `positions`, each with the matrix of its current values."""

@@ -1,11 +1,13 @@
 """Plans, which give rows of any width consecutive positions, and values by position."""
 
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
 from numba import njit, types
 from numpy.typing import NDArray
 
+from ltps.tensors.hashing import READ_ONLY_IDS
 from ltps.tensors.id_index import IdIndex, extend_array
 from ltps.tensors.layout import Ids, Values
 from ltps.tensors.memory import NO_ALLOCATION, view_elements
@@ -26,6 +28,12 @@ def _count_values(offsets: Ids, positions: Ids) -> int:
     for position in positions:
         count += offsets[position + 1] - offsets[position]
     return count
+
+
+@njit("void(i8[::1], i8[::1], i8[:, ::1], i8, i8)", cache=True, **NO_ALLOCATION)
+def _extend_offsets(offsets: Ids, widths: Ids, keys: Ids, start: int, stop: int) -> None:
+    for position in range(start, stop):
+        offsets[position + 1] = offsets[position] + widths[keys[position, 1]]
 
 
 @njit(types.void(_VALUES, _INPUT, _IDS, _IDS), **_OPTIONS)
@@ -97,8 +105,7 @@ class Plan(IdIndex):
         if len(self.offsets) <= self.capacity:
             self.offsets = extend_array(self.offsets, self.capacity + 1)
         if self.count > start:
-            stops = self.widths[self.groups[start:]].cumsum()
-            self.offsets[start + 1 : self.count + 1] = self.offsets[start] + stops
+            _extend_offsets(self.offsets, self.widths, self.keys, start, self.count)
         return positions
 
     def count_values(self, positions: Ids) -> int:
@@ -114,13 +121,32 @@ class Plan(IdIndex):
         return split_by_label(positions, self.groups[positions])
 
 
+@njit(types.Tuple([_IDS, _IDS])(READ_ONLY_IDS, READ_ONLY_IDS), cache=True, nogil=True)
+def sort_by_label(items: Ids, labels: Ids) -> tuple[Ids, Ids]:
+    """Sort stably by the small, non-negative `labels`. Also return where each label's items end."""
+    stops = np.zeros(labels.max() + 1 if len(labels) else 0, np.int64)
+    if len(labels) and labels.min() == len(stops) - 1:
+        stops[-1] = len(items)
+        return items.copy(), stops
+    for label in labels:
+        stops[label] += 1
+    stops[:], ordered = stops.cumsum() - stops, np.empty(len(items), np.int64)
+    for index, label in enumerate(labels):
+        ordered[stops[label]] = items[index]
+        stops[label] += 1
+    return ordered, stops
+
+
+def list_windows(stops: Ids) -> list[tuple[int, slice]]:
+    """Return each label that has items, with their slice in the result of `sort_by_label`."""
+    bounds = enumerate(itertools.pairwise([0, *stops.tolist()]))
+    return [(label, slice(start, stop)) for label, (start, stop) in bounds if start < stop]
+
+
 def split_by_label(items: Ids, labels: Ids) -> Iterator[tuple[int, Ids]]:
-    """Yield each of the small, non-negative `labels` in order, with its `items` in their order."""
-    counts, start = np.bincount(labels), 0
-    if len(counts) and counts[-1] < len(items):
-        items = items[labels.astype(np.uint16).argsort(kind="stable")]
-    for label in counts.nonzero()[0].tolist():
-        yield label, items[start : (start := start + counts[label])]
+    """Yield each of `labels` in order, with its `items` in their order."""
+    items, stops = sort_by_label(items, labels)
+    return ((label, items[window]) for label, window in list_windows(stops))
 
 
 class Rows:

@@ -288,7 +288,9 @@ def decode_mask(data: bytes, count: int) -> Mask:
 
 def select_positions(positions: Ids, selection: bytes | None) -> Ids:
     """None selects all."""
-    return positions if selection is None else positions[decode_mask(selection, len(positions))]
+    if selection is None:
+        return positions
+    return positions.compress(decode_mask(selection, len(positions)))
 
 
 def encode_workers(mask: int) -> bytes:
