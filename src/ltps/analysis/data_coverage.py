@@ -76,6 +76,11 @@ class PartitionCounts(msgspec.Struct, array_like=True):
             step_count = stop - start
         self.restart_count += step_count
 
+    def add_idle_step(self, generation: int, step: int) -> None:
+        count = self.idle_steps.count
+        self.idle_steps.add(generation, step)
+        self.trained_count -= self.idle_steps.count - count
+
     def add_end(self, generation: int, step: int) -> None:
         self.end_steps[generation] = min(step, self.end_steps.get(generation, step))
 

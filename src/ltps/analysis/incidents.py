@@ -15,6 +15,8 @@ from ltps.logs.exchange_events import StepClosed
 LONG_STEP_FACTOR = 1.5
 MAX_LONG_STEP_COUNT = 1000
 CLOCK_TOLERANCE_S = 0.5
+MAX_RESENT_STEP_COUNT = 32
+"""Beyond it, the time for which a rewind paused training is an estimate."""
 
 
 class Incident(msgspec.Struct):
@@ -27,6 +29,8 @@ class Incident(msgspec.Struct):
     recomputed_step_count: int = 0
     recomputed_time_s: float = 0.0
     """The part of `lost_time_s` in which training was not paused."""
+    is_rewind: bool = False
+    """Whether `generation` continues from memory, so that no surviving worker computes again."""
 
 
 class GenerationSpan(msgspec.Struct):
@@ -36,6 +40,8 @@ class GenerationSpan(msgspec.Struct):
     stop_step: int
     first_time: float
     last_time: float
+    first_times: dict[int, float] = {}
+    """By step, for those that a rewind can have undone."""
 
 
 class StepHistory(msgspec.Struct):
@@ -54,6 +60,8 @@ class StepHistory(msgspec.Struct):
             span = self.generations[event.generation] = GenerationSpan(event.step, 0, time, time)
         if event.step >= span.stop_step:
             span.stop_step, span.last_time = event.step + 1, time
+            if len(span.first_times) < MAX_RESENT_STEP_COUNT:
+                span.first_times[event.step] = time
             self.close_times.add_maximum(event.step, "time", time)
             if event.interval_ms:
                 self.baseline_ms = min(self.baseline_ms * 1.002, event.interval_ms)
@@ -136,6 +144,14 @@ def assign_costs(
         span = history.generations[restore.generation]
         for incident in select_incidents(end_time, span.first_time):
             incident.lost_time_s = incident.lost_time_s or None
+        if restore.is_rewind:
+            times_by_step = (
+                item for item in span.first_times.items() if item[0] <= previous.stop_step
+            )
+            step, time = max(times_by_step, default=(span.first_step, span.first_time))
+            lost_s = time - end_time + (previous.stop_step - step - 1) * usual_s
+            restore.lost_time_s = round(max(lost_s, 0.0), 2)
+            continue
         restore.recomputed_step_count = max(0, previous.stop_step - span.first_step)
         downtime_s = max(0.0, span.first_time - end_time - usual_s)
         restore.recomputed_time_s = round(restore.recomputed_step_count * usual_s, 2)
@@ -157,6 +173,14 @@ def format_cost(incidents: list[Incident]) -> str:
 def format_incident(incident: Incident) -> str:
     cost = f" ({format_cost([incident])})" if incident.lost_time_s else ""
     return f"{format_clock_time(incident.time)}: {incident.description}{cost}"
+
+
+def describe_recovery(event: control_events.GenerationStarted) -> str:
+    subject, step = f"generation {event.generation}", event.first_step
+    if event.is_rewind:
+        return f"{subject} continued from step {step} without a rollback: {event.reason}"
+    cause = f"; a rollback was needed: {event.rollback_cause}" if event.rollback_cause else ""
+    return f"{subject} resumed from step {step}: {event.reason}{cause}"
 
 
 def describe_incident(event: object, node: str) -> str | None:

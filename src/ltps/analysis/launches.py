@@ -69,9 +69,11 @@ class LaunchSummary(MetricSummary, msgspec.Struct):
                 outcomes.append((time, exit_code))
         return outcomes
 
-    def add_incident(self, time: float, description: str, generation: int | None = None) -> None:
+    def add_incident(
+        self, time: float, description: str, generation: int | None = None, is_rewind: bool = False
+    ) -> None:
         self.incident_count += 1
-        self.incidents.append(Incident(time, description, generation))
+        self.incidents.append(Incident(time, description, generation, is_rewind=is_rewind))
         del self.incidents[:-MAX_INCIDENT_COUNT]
 
     def add_start(self, event: JobStarted, time: float, leader: LeaderSummary) -> None:

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from ltps.analysis.status import count_batches, count_recomputed_steps, count_steps_after_end
+from ltps.analysis.status import count_batches, count_steps_after_end, count_undone_steps
 from ltps.analysis.summary import JobSummary
 from ltps.analysis.text import format_names
 
@@ -65,7 +65,7 @@ def describe_missing_steps(summary: JobSummary, max_fraction: float) -> str | No
         not summary.step_history.generations.keys() <= summary.generation_sizes.keys()
     )
     rollback_count = max(len(summary.step_history.generations) - 1, 0)
-    total_count = offset + summary.get_step() + count_recomputed_steps(summary)
+    total_count = offset + summary.get_step() + count_undone_steps(summary)
     for index in range(summary.get_setting("cluster", "shard_count") or 0):
         shard = summary.shards.get(index)
         step_count = total_count - _count_steps_without_shard(summary, index)

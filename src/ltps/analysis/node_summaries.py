@@ -48,6 +48,8 @@ class ProcessSummary(msgspec.Struct):
     has_gap: bool = False
     """Whether events before `header` are missing."""
     clock_samples: list[ClockSample] = []
+    idle_steps: list[int] = []
+    """A worker's latest ones, which a rewind resends without another `idle_step`."""
 
     def add_clock_sample(self, event: control_events.ClockCompared) -> None:
         time = self.header.time
@@ -77,3 +79,5 @@ class GenerationSize(msgspec.Struct):
     first_step: int
     shard_count: int
     worker_count: int | None
+    is_rewind: bool = False
+    rollback_cause: str | None = None

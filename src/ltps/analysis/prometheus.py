@@ -118,12 +118,15 @@ def _build_job_metrics(
         ("running", "1 while the job is starting or training.", status.is_active),
         ("step", "Steps that every shard has applied.", status.step),
         ("target_steps", "job.step_count.", status.target_step_count),
-        ("generation", "Increases with every restore.", status.generation),
+        ("generation", "Increases with every rewind or restore.", status.generation),
         ("saved_step", "Step of the newest saved checkpoint.", status.saved_step),
         ("checkpoint_age_seconds", "Age of the newest checkpoint.", status.checkpoint_age_s),
         ("training_seconds", "Time since this launch's first step.", training_s),
         ("waiting_for_readers", "1 while partitions lack readers.", bool(status.wait_reason)),
         ("recomputed_steps", "Steps that rollbacks undid.", status.recomputed_step_count),
+        ("rewinds_total", "Recoveries without a rollback.", status.rewind_count),
+        ("rollbacks_total", "Failures that needed a checkpoint.", status.rollback_count),
+        ("lost_seconds", "Time that incidents have cost.", status.lost_time_s),
         ("checkpoint_interval_seconds", "checkpoint.interval_s.", interval_s),
         ("step_time_seconds", "Mean step time of the last 60 steps.", step_time_s),
         ("step_deadline_seconds", "The step deadline.", deadline_ms and deadline_ms / 1000),
@@ -210,6 +213,12 @@ def _build_labelled_metrics(
             overflow_counts[(process.header.node,)] += process.counters.socket_overflow_count
     yield _build_metric(
         "socket_overflows_total", "Datagrams dropped by a full socket.", ["node"], overflow_counts
+    )
+    yield _build_metric(
+        "send_errors_total",
+        "Packets that the kernel refused to send.",
+        ["node"],
+        {(node,): count for node, count in summary.count_send_errors().items()},
     )
     yield _build_metric(
         "model_metric",

@@ -20,6 +20,7 @@ from ltps.analysis.status import (
     compute_breakdown,
     count_batches,
     count_recomputed_steps,
+    count_rewound_steps,
     count_skipped_batches,
     find_bias,
     get_job_state,
@@ -66,7 +67,7 @@ class JobReport(msgspec.Struct):
     exit_code: int | None
     step_count: int
     executed_step_count: int
-    """Includes the steps that rollbacks undid."""
+    """Includes the steps that rollbacks and rewinds undid."""
     saved_step: int | None
     checkpoint_count: int
     step_time_ms: Quantiles
@@ -87,6 +88,8 @@ class JobReport(msgspec.Struct):
     refused_chunk_count: int
     inter_site_bytes_per_step: float
     socket_overflow_count: int
+    send_error_count: int
+    """Packets that the kernel refused to send, as for a local firewall or a missing route."""
     rejected_datagram_count: int
     fault_counts: dict[str, int]
     degraded_links: list[DegradedLink]
@@ -102,6 +105,10 @@ class JobReport(msgspec.Struct):
     duration_s: float
     """From the first to the last event of all runs."""
     recomputed_step_count: int
+    rewound_step_count: int
+    """Applied again after rewinds, from gradients that the surviving workers resent."""
+    rewind_count: int
+    rollback_count: int
     lost_time_s: float
     """The cost of all incidents."""
     validation_time_s: float
@@ -191,6 +198,7 @@ def build_report(
         refused_chunk_count=summary.refused_chunk_count,
         inter_site_bytes_per_step=divide_or_zero(inter_site_bytes, summary.closed_steps.count),
         socket_overflow_count=overflow_count,
+        send_error_count=summary.count_send_errors().total(),
         rejected_datagram_count=rejected_count,
         fault_counts=fault_counts,
         degraded_links=[link for _, link in sorted(summary.degraded_links.items())],
@@ -216,6 +224,9 @@ def build_report(
         start_time=start_time,
         duration_s=end_time - (start_time or 0.0),
         recomputed_step_count=count_recomputed_steps(summary),
+        rewound_step_count=count_rewound_steps(summary),
+        rewind_count=summary.count_rewinds(),
+        rollback_count=summary.count_rollbacks(),
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         validation_time_s=summary.pauses.total_s,
         step_breakdown=breakdown,

@@ -16,7 +16,7 @@ class RestoreDiscards(msgspec.Struct):
         if isinstance(event, GradientCarried):
             key = (event.generation, event.step)
             self.carried_counts[key] = self.carried_counts.get(key, 0) + event.block_count
-        elif event.restored_generation is not None:
+        elif event.restored_generation is not None and not event.is_rewind:
             self.restored_checkpoints.add((event.restored_generation, event.first_step))
 
     def count_blocks(self) -> int:

@@ -1,5 +1,6 @@
 """The current state of a job, as `ltps status` shows it."""
 
+import itertools
 import time
 from pathlib import Path
 from typing import Literal
@@ -80,6 +81,10 @@ class JobStatus(msgspec.Struct):
     """The latest ones that cost time."""
     lost_time_s: float = 0.0
     recomputed_step_count: int = 0
+    rewind_count: int = 0
+    """Recoveries from memory, without a rollback."""
+    rollback_count: int = 0
+    """Recoveries from a checkpoint after a failure. Their incidents say why."""
 
     @property
     def is_active(self) -> bool:
@@ -157,8 +162,23 @@ def _find_restored_steps(summary: JobSummary) -> dict[int, int]:
     }
 
 
+def count_rewound_steps(summary: JobSummary) -> int:
+    """Return the number of executed steps that rewinds undid. Survivors resent their gradients."""
+    spans, sizes = sorted(summary.step_history.generations.items()), summary.generation_sizes
+    return sum(
+        max(span.stop_step - following.first_step, 0)
+        for (number, span), (next_number, following) in itertools.pairwise(spans)
+        if all(sizes[n].is_rewind for n in range(number + 1, next_number + 1) if n in sizes)
+        and next_number in sizes
+    )
+
+
 def count_recomputed_steps(summary: JobSummary) -> int:
     """Return the number of executed steps that rollbacks undid."""
+    return max(count_undone_steps(summary) - count_rewound_steps(summary), 0)
+
+
+def count_undone_steps(summary: JobSummary) -> int:
     span = summary.step_history.generations.get(summary.generation)
     stop_step = span.stop_step if span else summary.get_step()
     return max(0, summary.closed_steps.count - (stop_step - summary.get_initial_step()))
@@ -282,6 +302,8 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
         recent_incidents=incidents[-RECENT_INCIDENT_COUNT:],
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         recomputed_step_count=count_recomputed_steps(summary),
+        rewind_count=summary.count_rewinds(),
+        rollback_count=summary.count_rollbacks(),
     )
 
 

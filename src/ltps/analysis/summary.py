@@ -7,6 +7,7 @@ configures. The summary is serializable, so it outlives the log segments that ro
 import bisect
 import math
 import statistics
+from collections import Counter
 from collections.abc import Mapping
 from typing import Any
 
@@ -24,7 +25,7 @@ from ltps.analysis.delivery import (
     format_link,
 )
 from ltps.analysis.identical_partitions import PartitionFingerprints
-from ltps.analysis.incidents import StepHistory, describe_incident
+from ltps.analysis.incidents import StepHistory, describe_incident, describe_recovery
 from ltps.analysis.launches import LaunchSummary
 from ltps.analysis.node_summaries import GenerationSize, ProcessSummary, ShardSummary
 from ltps.analysis.overlap import OverlapSummary
@@ -40,6 +41,7 @@ from ltps.analysis.series import (
     divide_or_zero,
 )
 from ltps.analysis.step_breakdown import StepSamples
+from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
 from ltps.logs.link_events import ProcessStalled, TransportCounters
@@ -189,6 +191,20 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             for generation, account in process.accounts.values()
         ]
 
+    def count_rewinds(self) -> int:
+        return sum(size.is_rewind for size in self.generation_sizes.values())
+
+    def count_rollbacks(self) -> int:
+        return sum(bool(size.rollback_cause) for size in self.generation_sizes.values())
+
+    def count_send_errors(self) -> Counter[str]:
+        """Return the counts by node."""
+        counts: Counter[str] = Counter()
+        for process in self.processes.values():
+            if process.counters:
+                counts[process.header.node] += process.counters.send_error_count
+        return counts
+
     def describe_wait(self) -> str | None:
         """Say why training waits for readers, if it does."""
         readers = self.data.readers.get(self.generation)
@@ -280,8 +296,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._add_skipped_steps(header.node, event)
                 self._get_partition(process).lag_count += event.step_count
             case IdleStep():
-                self._get_partition(process).trained_count -= 1
-                self._get_partition(process).idle_steps.add(event.generation, event.step)
+                process.idle_steps = [*process.idle_steps[-MAX_REWIND_STEP_COUNT:], event.step]
+                self._get_partition(process).add_idle_step(event.generation, event.step)
             case exchange_events.WorkerConnected():
                 self._get_partition(process).incarnations[event.peer_id] = header.incarnation
             case exchange_events.WorkerDropped():
@@ -373,22 +389,23 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         self.restore_discards.add_event(event)
         if event.generation == self.generation:
             self.first_step = event.first_step
-        if event.restored_generation is not None:
+        if event.restored_generation is not None and not event.is_rewind:
             self.saved_step = max(self.saved_step or 0, event.first_step)
         if self.initial_step is None:
             self.initial_step = 0 if self.generation_count else event.first_step
         self.initial_step = min(self.initial_step, event.first_step)
         self.generation_count += 1
         self.generation_sizes[event.generation] = GenerationSize(
-            event.first_step, len(event.shard_servers), self.get_setting("cluster", "worker_count")
+            event.first_step,
+            len(event.shard_servers),
+            self.get_setting("cluster", "worker_count"),
+            event.is_rewind,
+            event.rollback_cause,
         )
         if event.restored_generation is not None or self.generation_count > 1:
             self.restore_steps.append(event.first_step)
             self.add_incident(
-                header.time,
-                f"generation {event.generation} resumed from step {event.first_step}: "
-                f"{event.reason}",
-                event.generation,
+                header.time, describe_recovery(event), event.generation, event.is_rewind
             )
 
     def _advance_generation(self, generation: int) -> None:
@@ -453,7 +470,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
         self._advance_generation(event.generation)
         node, script_ms = process.header.node, get_script_ms(event)
         paused_ms, process.paused_ms = process.paused_ms, 0.0
-        script_ms = script_ms and max(0.0, script_ms - paused_ms)
+        script_ms = None if event.is_resent else script_ms and max(0.0, script_ms - paused_ms)
         if process.generation != event.generation:
             self._get_partition(process).site = process.header.site
             process.counters_step = event.step
@@ -465,6 +482,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             partition = own_partition
         partition.trained_count += 1
         partition.last_trained_step = max(partition.last_trained_step, event.step)
+        if event.is_resent and event.step in process.idle_steps:
+            own_partition.add_idle_step(event.generation, event.step)
         own_partition.add_push(process.header.incarnation, event.generation, event.step)
         if own_partition is not partition:
             # In a step that never closed, the batch would otherwise offset another step's skip.

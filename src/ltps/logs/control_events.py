@@ -118,6 +118,15 @@ class ShardRestored(Event, tag="shard_restored"):
     same number of shards has saved the rows in other parts, as in formats 1 and 2."""
 
 
+class ShardRewound(Event, tag="shard_rewound"):
+    """A shard starts a generation from memory; `dense_checksum` is as in `step_closed`."""
+
+    generation: int
+    shard: int
+    step: int
+    dense_checksum: int
+
+
 class PartStored(Event, tag="part_stored"):
     """A store made one part of a checkpoint durable."""
 

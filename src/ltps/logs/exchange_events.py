@@ -117,6 +117,8 @@ class StepClosed(Event, tag="step_closed"):
     """
     is_copy: bool = False
     """A server's shards share their messages, which only the event of the first one lists."""
+    dense_checksum: int | None = None
+    """Of a sample of a shard's dense rows after the step."""
 
     def count_missing_chunks(self) -> float:
         """Return those that were absent, or lost on their last link before this server."""

@@ -32,6 +32,7 @@ from ltps.link.interfaces import (
     PeerId,
     Priority,
 )
+from ltps.logs.control_events import ShardRewound
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.handover import HandoverService
 from ltps.server.optimizer_snapshots import OptimizerSnapshotService
@@ -408,6 +409,9 @@ class ServerNode(SessionNode):
             self._source.inherit_records(source, assignment.first_step)
         for state in states.values():
             state.undo_log.clear()
+            if assignment.rewind:
+                version = assignment.generation, state.shard, assignment.first_step
+                self._context.events.emit(ShardRewound(*version, state.compute_dense_checksum()))
             for table in state.dynamic_tables.values():
                 table.start_logging(self._context.events)
         self.data_plane = ServerExchange(

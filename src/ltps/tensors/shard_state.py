@@ -1,5 +1,6 @@
 """The parameters and optimizer state of one shard."""
 
+import zlib
 from typing import Any
 
 import numpy as np
@@ -105,6 +106,11 @@ class ShardState:
 
     def get_size(self) -> int:
         return sum(store.row_count * store.get_row_size() for store in self.stores.values())
+
+    def compute_dense_checksum(self) -> int:
+        """Cover at most 32 evenly spaced dense rows, which is cheap enough for every step."""
+        rows = self.parameters[DENSE_SEGMENT]
+        return zlib.crc32(rows[:: len(rows) // 32 + 1].tobytes())
 
     def get_keyed_store(self, segment: int) -> KeyedRowStore:
         if not isinstance(store := self._segment_stores[segment], KeyedRowStore):

@@ -198,6 +198,8 @@ class AtMostOnceCheck(PromiseCheck):
         receiver.accepted_counts[role, group.site] += group.accepted_chunk_count
         if group.accepted_chunk_count > group.sent_chunk_count:
             return f"accepted {group.accepted_chunk_count} of {group.sent_chunk_count} sent chunks"
+        if group.step < self.history.get_first_step(event.generation):
+            return f"accepted a message of step {group.step}, which precedes the generation"
         if group.step > event.step:
             return f"accepted a message of the later step {group.step}"
         return problem

@@ -14,6 +14,7 @@ from ltps.logs.control_events import (
     PartStored,
     ShardActivated,
     ShardRestored,
+    ShardRewound,
 )
 from ltps.logs.exchange_events import ShardCaptured
 
@@ -79,7 +80,7 @@ class CheckpointCheck(PromiseCheck):
         elif isinstance(event, ShardRestored):
             self._restored.append(event)
             self._shard_owners[event.generation].add(log.node)
-        elif isinstance(event, ShardActivated):
+        elif isinstance(event, (ShardActivated, ShardRewound)):
             self._shard_owners[event.generation].add(log.node)
         elif isinstance(event, NodeJoined) and event.name.startswith("server"):
             self._server_hosts.add((event.name, event.node_host))
@@ -172,11 +173,11 @@ class CheckpointCheck(PromiseCheck):
                 for saved, save_time in self._saved
                 if saved.generation < generation or save_time.is_before(start_time)
             ]
-            # An earlier generation's first step was saved, even if that event is missing.
+            # An earlier generation's restored step was saved, even if that event is missing.
             saved_steps += [
                 earlier.first_step
                 for earlier in self.history.generations.values()
-                if earlier.generation < generation
+                if earlier.generation < generation and not earlier.is_rewind
             ]
             if started.first_step < max(saved_steps, default=0):
                 self.add_violation(

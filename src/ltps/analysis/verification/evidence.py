@@ -227,7 +227,11 @@ class EvidenceCollector:
         if event.is_flush or event.needs_complete_steps:
             generation.steps[event.step].is_flush = True
         script_ms = get_script_ms(event)
-        if script_ms is None:  # A first step in a log without script times: the worker is starting.
+        if event.is_resent and event.script_ms is None:
+            excess_ms = script_ms = 0.0
+        elif (
+            script_ms is None
+        ):  # A first step in a log without script times: the worker is starting.
             excess_ms = script_ms = math.inf
         else:
             if not participation.script_times_ms:

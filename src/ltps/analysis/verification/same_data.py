@@ -11,8 +11,9 @@ from ltps.analysis.verification.at_most_once import AtMostOnceCheck
 from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.masks import create_mask, list_indices
+from ltps.analysis.verification.rewinds import RewindAudit
 from ltps.logs.base import Event
-from ltps.logs.exchange_events import StepClosed, StepsSkipped, WorkerStep
+from ltps.logs.exchange_events import GradientDiscarded, StepClosed, StepsSkipped, WorkerStep
 from ltps.logs.training_events import BatchesSkipped, DataEnded, ReadersChanged
 
 WEIGHT_TOLERANCE = 1.01
@@ -46,6 +47,8 @@ class _Generation:
     """By step: the unread partitions that the leader assigned to other workers then."""
     divisors: dict[int, str] = field(default_factory=dict)
     """A step that used each divisor."""
+    unlisted_step: float = math.inf
+    """From which on a hop has summed messages that none of its steps lists."""
 
 
 def _mask_partitions(by_site: dict[str, list[int]]) -> int:
@@ -60,12 +63,14 @@ class SameDataCheck(PromiseCheck):
         super().__init__(history)
         self._at_most_once = at_most_once
         self._generations: dict[int, _Generation] = defaultdict(_Generation)
+        self._rewinds = RewindAudit(history)
         self._site_masks: Counter[str] = Counter()
         self._next_steps: dict[tuple[ProcessLog, int, int], int] = {}
         """By log, generation and the log's missing event count."""
         self._skipped_counts: Counter[str] = Counter()
 
     def check_event(self, log: ProcessLog, event: Event) -> None:
+        self._rewinds.add_event(log, event)
         if isinstance(event, WorkerStep):
             self._add_batch(log, event)
         elif isinstance(event, StepClosed):
@@ -80,6 +85,9 @@ class SameDataCheck(PromiseCheck):
             stop_steps[worker] = min(event.step, stop_steps.get(worker, event.step))
         elif isinstance(event, ReadersChanged):
             self._check_readers(event)
+        elif isinstance(event, GradientDiscarded) and not event.is_in_account:
+            generation = self._generations[event.generation]
+            generation.unlisted_step = min(generation.unlisted_step, event.origin_step)
 
     def _advance_worker(self, log: ProcessLog, generation: int, step: int, count: int) -> None:
         key = (log, generation, log.missing_event_count)
@@ -139,11 +147,27 @@ class SameDataCheck(PromiseCheck):
             if self.history.has_settings(number):
                 self._check_unread_partitions(number, generation)
         self._check_weights()
+        for problem in self._rewinds.check_generations(self._is_unaccepted):
+            self.add_violation(problem)
+        if count := self._rewinds.uncompared_count:
+            self.notes.append(f"{count} rewound shards have no logged checksum to compare with")
         if self._skipped_counts:
             counts = [f"{n} in site {site}" for site, n in sorted(self._skipped_counts.items())]
             self.notes.append(f"lagging or restarted workers skipped batches: {', '.join(counts)}")
         if self.get_status() != "passed":
             self.notes.append("no logged step applied a gradient")
+
+    def _is_unaccepted(self, generation: int, worker: int, step: int) -> bool:
+        logs = self.history.list_logs("server:", generation)
+        logs += self.history.list_logs("relay:", generation)
+        return (
+            not self._generations[generation].steps.get(step, _Step()).accepted_workers >> worker
+            & 1
+            and step < self._generations[generation].unlisted_step
+            and self.history.forwarding[generation].has_all_logs(step)
+            and self.history.get_servers(generation) <= {log.node for log in logs}
+            and all(log.has_end_of(generation) and not log.missing_event_count for log in logs)
+        )
 
     def _check_repeated_batches(self, number: int, generation: _Generation) -> None:
         for index, step in sorted(generation.steps.items()):

@@ -7,7 +7,13 @@ from itertools import pairwise
 from ltps.analysis.verification.check import PromiseCheck, PromiseStatus, describe_step
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.logs.base import Event
-from ltps.logs.control_events import GenerationStarted, ShardActivated, ShardReleased, ShardRestored
+from ltps.logs.control_events import (
+    GenerationStarted,
+    ShardActivated,
+    ShardReleased,
+    ShardRestored,
+    ShardRewound,
+)
 from ltps.logs.exchange_events import AccountClosed, StepClosed, WorkerStep
 
 Version = tuple[int, int]
@@ -52,7 +58,7 @@ class VersionCheck(PromiseCheck):
                 self.add_violation(
                     f"{describe_step(log, event)}: the generation started at step {first_step}"
                 )
-        elif isinstance(event, ShardRestored):
+        elif isinstance(event, (ShardRestored, ShardRewound)):
             self._advance_version(log, f"shard {event.shard}", (event.generation, event.step))
             self._get_ownership(log, event)
         elif isinstance(event, ShardActivated):
@@ -81,7 +87,9 @@ class VersionCheck(PromiseCheck):
         self._versions[log, subject] = version
 
     def _get_ownership(
-        self, log: ProcessLog, event: StepClosed | ShardRestored | ShardActivated | ShardReleased
+        self,
+        log: ProcessLog,
+        event: StepClosed | ShardRestored | ShardRewound | ShardActivated | ShardReleased,
     ) -> _Ownership:
         key = (log, event.generation, event.shard)
         if key not in self._open_ownerships:
@@ -111,7 +119,8 @@ class VersionCheck(PromiseCheck):
         bound = self.history.get_settings(generation).sync.staleness_bound
         first_step = self.history.get_first_step(generation)
         for kind, version in (("dense chunk", event.dense_version), ("row", event.row_version)):
-            if version is None:
+            # The script has computed a resent step with the versions of an earlier generation.
+            if version is None or event.is_resent:
                 continue
             if version < max(event.step - bound, first_step):
                 self.add_violation(

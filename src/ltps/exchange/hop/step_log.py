@@ -58,6 +58,8 @@ class StepLog:
         self._hop: Hop = hop
         self.shards = shards
         self.served_shard_count = 1
+        self.dense_checksums: dict[int, int] = {}
+        """By shard: an owner's, for the next `log_step`."""
         self.refused_count = self._repeated_count = 0
         self._summed_parts: dict[int, set[tuple[object, ...]]] = defaultdict(set)
         """By step. A part that is summed again adds only to `_repeated_count`."""
@@ -174,6 +176,7 @@ class StepLog:
             divisor=context.config.cluster.worker_count if self._hop == "shard" else 1,
             estimate_ratio=estimate_ratio,
             served_shard_count=self.served_shard_count,
+            dense_checksum=self.dense_checksums.get(self.shards[0]),
         )
         if self._hop == "shard":
             event.local_loss_fraction = round(context.local_loss_fraction, 5)
@@ -185,9 +188,10 @@ class StepLog:
             self._add_times(event, record, now)
         context.events.emit(event)
         for shard in self.shards[1:]:
-            context.events.emit(
-                msgspec.structs.replace(event, shard=shard, messages=[], is_copy=True)
-            )
+            copy = msgspec.structs.replace(event, shard=shard, messages=[], is_copy=True)
+            copy.dense_checksum = self.dense_checksums.get(shard)
+            context.events.emit(copy)
+        self.dense_checksums = {}
         self.refused_count = self._repeated_count = 0
         oldest_step = step - context.config.sync.staleness_bound - 1
         for key in [key for key in self._summed_parts if key < oldest_step]:

@@ -558,6 +558,8 @@ class Owner(Hop):
         return True
 
     def _complete_step(self, now: float) -> None:
+        for shard, state in self._states.items():
+            self._log.dense_checksums[shard] = state.compute_dense_checksum()
         self._log_step(self._open.inbox, now, self._open.estimate_ratio)
         self.version += 1
         self._updater.end_step()
