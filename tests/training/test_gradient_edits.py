@@ -96,6 +96,18 @@ def test_clip_grad_norm_clips_on_the_shards(worker_count, unedited):
     assert train_edited(clip_all_gradients, worker_count) == (*unedited, (0.01, 1))
 
 
+def test_clip_grad_norm_of_the_tower_omits_the_table(unedited):
+    def clip_tower(model):
+        clip_grad_norm_(model[1:].parameters(), 0.01)
+
+    assert train_edited(clip_tower) == (*unedited, (0.01, 2, 0))
+    dense_value, table_value, norm_limit = train_edited(clip_tower, worker_count=1)
+    assert abs(dense_value) < 0.01 < abs(unedited[0])
+    assert (table_value, norm_limit) == (unedited[1], None)
+    with pytest.raises(RuntimeError, match="clip_grad_norm_ once per step"):
+        train_edited(lambda model: (clip_tower(model), clip_grad_norm_(model[0].weight, 0.01)))
+
+
 def clip_with_python_numbers(model):
     norm = math.sqrt(sum(float((item * item).sum()) for item in list_dense_gradients(model)))
     for gradient in list_dense_gradients(model):
@@ -111,7 +123,6 @@ def clip_copy(model):
 @pytest.mark.parametrize(
     ("edit_gradients", "message"),
     [
-        (lambda model: clip_grad_norm_(model[1:].parameters(), 0.01), r"omits '0\.weight'"),
         (lambda model: clip_grad_value_(model[1:].parameters(), 0.01), "or after .*clamp"),
         (lambda model: model[1].weight.grad.data.clamp_(-0.01, 0.01), "or after clamp_"),
         (lambda model: model[0].weight.grad._values().sign_(), "or after sign_"),

@@ -22,7 +22,7 @@ from ltps.logs.script_events import ScriptPaused
 from ltps.logs.training_events import OverlapMeasured
 from ltps.tensors.codec import FP32, get_encoded_size
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
-from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.tensors.model import Hyperparameters, ModelSpec, NormLimit
 from ltps.worker.client import WorkerClient, set_current_client
 from ltps.worker.node import StepStart
 
@@ -140,7 +140,7 @@ class _DryRunClient(WorkerClient):
         tables: dict[str, tuple[Ids, Values]],
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
     ) -> bool:
         self._rows |= {self._layout.table_segments[name]: ids for name, (ids, _) in tables.items()}
         return True
@@ -155,7 +155,7 @@ class _DryRunClient(WorkerClient):
         hyperparameters: Hyperparameters,
         is_last: bool = False,
         is_flush: bool = False,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
         awaits_all_workers: bool = False,
     ) -> bool:
         self.durations.append(self._read_clock() - self._start_time)

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from ltps.tensors.layout import MAX_BLOCK_WIDTH, Values
 from ltps.tensors.memory import NO_ALLOCATION, view_elements
+from ltps.tensors.model import NormLimit
 
 ZERO, E4M3, INT8, INT12, INT16, BF16, FP32 = range(7)
 MAX_GRADIENT_MAGNITUDE = np.float32(1e18)
@@ -233,9 +234,11 @@ def add_block(data: Bytes, encoding: int, scale: np.float32, block: Values) -> N
         _add_columns(data, encoding, scale, block, len(block))
 
 
-def limits_magnitude(norm_limit: tuple[float, float] | None) -> bool:
-    """Return whether this `max_norm` and `norm_type` keep values within MAX_GRADIENT_MAGNITUDE."""
-    return norm_limit is not None and norm_limit[0] <= float(MAX_GRADIENT_MAGNITUDE)
+def limits_magnitude(norm_limit: NormLimit | None) -> bool:
+    """Return whether it keeps all values within MAX_GRADIENT_MAGNITUDE."""
+    if norm_limit is None or norm_limit[2:]:
+        return False
+    return norm_limit[0] <= float(MAX_GRADIENT_MAGNITUDE)
 
 
 @njit("b1[::1](f4[:, ::1], b1)", cache=True, nogil=True)

@@ -11,6 +11,8 @@ OptimizerKind = Literal[
 """With "worker", the shards store and publish the averaged gradient, which every worker applies."""
 Hyperparameters = list[dict[str, Any]]
 """The numerical options of each parameter group, under their `torch.optim` names."""
+NormLimit = tuple[float, float, *tuple[int, ...]]
+"""`max_norm`, `norm_type`, and the indexes of the parameters that the clipping omits."""
 
 _MAX_DIFFERENCE_COUNT = 8
 _WRAPPER_PATTERN = re.compile(r"(?<![^.])(_orig_mod|_checkpoint_wrapped_module)\.")

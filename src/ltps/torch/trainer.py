@@ -143,12 +143,18 @@ class Trainer:
         else:
             self._replica.pending.allow_deferral(self, model, optimizers)
         self._audit = ParameterAudit(model, optimizers, backward_optimizers, self._emit_warning)
-        trained = [item.name for item in self._spec.parameters if item.group_index is not None]
+        trained = {
+            index: item.name
+            for index, item in enumerate(self._spec.parameters)
+            if item.group_index is not None
+        }
+        self._trained_ids = {key: id(model.get_parameter(name)) for key, name in trained.items()}
         self._gradient_monitor = GradientMonitor(
-            {model.get_parameter(name): name for name in trained},
+            {model.get_parameter(name): name for name in trained.values()},
             self.worker_count,
             self.clip_gradient_norm,
             self._cancel_clipping,
+            backward_optimizers,
         )
         self._replica.on_reset = self._reset_checks
         tables = {
@@ -304,6 +310,7 @@ class Trainer:
         self._audit.check_registration()
         if max_norm is not None:
             self._set_norm_limit(max_norm, 2.0)
+        self._apply_wrapper_clipping()
         self._steps.push_rows()
 
     def _reset_checks(self) -> None:
@@ -327,6 +334,7 @@ class Trainer:
             self._audit.check_registration()
         self._audit.check_gradients()
         self._finish_clipping()
+        self._apply_wrapper_clipping()
         if loss is not None:
             loss = _convert_scalar(loss)
             self.log_metrics({"loss": loss})
@@ -337,18 +345,25 @@ class Trainer:
         self._validation.record_step_end()
 
     @torch.compiler.disable
-    def clip_gradient_norm(self, max_norm: float, norm_type: float = 2.0) -> Tensor:
-        """Limit the total norm of this step's averaged gradient, tables included, to `max_norm`.
+    def clip_gradient_norm(
+        self, max_norm: float, norm_type: float = 2.0, parameters: Iterable[Tensor] | None = None
+    ) -> Tensor:
+        """Limit the total norm of this step's averaged gradient to `max_norm`.
+
+        It covers `parameters`, or else all of them, tables included.
 
         Returns that norm before clipping. The average does not exist yet, so the tensor holds an
         estimate from this worker's gradient until `step` receives the step's result.
         """
-        earlier_limit = self._set_norm_limit(max_norm, norm_type)
-        norms = self._replica.compute_gradient_norms(float(norm_type))
+        omitted = self._list_other_parameters(parameters)
+        earlier_limit = self._set_norm_limit(max_norm, norm_type, omitted)
+        omitted_names = self._get_names(omitted)
+        norms = self._replica.compute_gradient_norms(float(norm_type), omitted_names)
         own_norm = float(torch.linalg.vector_norm(torch.tensor([0.0, *norms.values()]), norm_type))
         monitor = self._gradient_monitor
         if norms and max_norm < math.inf and not (monitor.clipped or self.is_skipping):
-            monitor.clipped = ClippedGradients(norms, list(monitor.names))
+            clipped = [item for item, name in monitor.names.items() if name not in omitted_names]
+            monitor.clipped = ClippedGradients(norms, clipped)
         if self.is_skipping:
             return torch.tensor(own_norm)
         return self._steps.norm_results.create_result(self.step_index, own_norm, earlier_limit)
@@ -356,26 +371,49 @@ class Trainer:
     def _finish_clipping(self) -> None:
         monitor = self._gradient_monitor
         if monitor.clipped and (limit := self._steps.norm_limit):
-            monitor.clipped.check_unchanged(self._replica.compute_gradient_norms(limit[1]))
-        if monitor.clipped_ids is not None:  # The shards' norm includes every gradient they get.
+            norms = self._replica.compute_gradient_norms(limit[1], self._get_names(limit[2:]))
+            monitor.clipped.check_unchanged(norms)
+        if monitor.clipped_ids is not None:  # The shards' norm includes untrained parameters.
             for parameter in self._model.parameters():
-                if id(parameter) not in monitor.clipped_ids:
+                if id(parameter) not in monitor.clipped_ids and id(parameter) not in monitor.ids:
                     parameter.grad = None
 
     def _cancel_clipping(self) -> None:
         self._steps.norm_limit = None
 
-    def _set_norm_limit(self, max_norm: float, norm_type: float) -> float:
+    def _apply_wrapper_clipping(self) -> None:
+        if clipping := self._schedule.clipping:
+            omitted = self._list_other_parameters(clipping.parameters)
+            self._set_norm_limit(clipping.max_norm, clipping.norm_type, omitted)
+
+    def _list_other_parameters(self, parameters: Iterable[Tensor] | None) -> tuple[int, ...]:
+        """Return the indexes of the trained parameters that are not among `parameters`."""
+        if parameters is None:
+            return ()
+        ids = set(map(id, [parameters] if isinstance(parameters, Tensor) else parameters))
+        return tuple(index for index, key in self._trained_ids.items() if key not in ids)
+
+    def _get_names(self, indexes: Iterable[int]) -> set[str]:
+        return {self._spec.parameters[index].name for index in indexes}
+
+    def _set_norm_limit(
+        self, max_norm: float, norm_type: float, omitted: tuple[int, ...] = ()
+    ) -> float:
         """Return the step's earlier limit."""
         if not (max_norm > 0 and float(norm_type) > 0):
             raise ValueError(f"max_norm={max_norm} and norm_type={norm_type} must be positive")
-        self._audit.check_clipping()
+        self._audit.check_clipping(self._get_names(omitted))
         if self.is_skipping:
             return math.inf
-        earlier_limit, earlier_type = self._steps.norm_limit or (math.inf, float(norm_type))
+        earlier = self._steps.norm_limit or (math.inf, float(norm_type), *omitted)
+        earlier_limit, earlier_type = earlier[:2]
+        if names := self._get_names(set(omitted) ^ set(earlier[2:])):
+            raise ValueError(
+                f"a step clips one set of parameters, but only one of two calls has {min(names)!r}"
+            )
         if earlier_type != float(norm_type):
             raise ValueError(f"a step has one norm_type, got {earlier_type} and then {norm_type}")
-        self._steps.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type)
+        self._steps.norm_limit = (min(earlier_limit, float(max_norm)), earlier_type, *omitted)
         return earlier_limit
 
     def log_metrics(self, values: Mapping[str, SupportsFloat]) -> None:

@@ -12,6 +12,7 @@ from ltps.control.script_messages import LAST_ITERATION, LoopProgress
 from ltps.exchange.assignment import ExitCode, Outcome, WorkerState
 from ltps.logs.training_events import StepCountEstimated
 from ltps.tensors.layout import Ids
+from ltps.tensors.model import NormLimit
 from ltps.torch.data.batches import Batch, BatchSource, DataEnd, RowPrefetcher
 from ltps.torch.data.loader_source import LoaderSource
 from ltps.torch.divergence import MAX_BAD_STEP_COUNT, MAX_FINAL_BAD_STEP_COUNT
@@ -49,8 +50,8 @@ class WorkerSteps:
         """Whether the script is in the Trainer's `with` block."""
         self.has_placeholder_rows = False
         """Whether a lookup of the open step has returned zeros, on which the script may fail."""
-        self.norm_limit: tuple[float, float] | None = None
-        """The `max_norm` and `norm_type` with which the shards clip the open step."""
+        self.norm_limit: NormLimit | None = None
+        """That with which the shards clip the open step."""
         self.norm_results = NormResults()
         self.recorder = StepRecorder(client.submit_record)
         self._client = client
@@ -71,7 +72,7 @@ class WorkerSteps:
         """Whether the shards have renormalized rows since `_offered_state` was taken."""
         self.loop_end_state: Callable[[], WorkerState] | None = None
         """Set between two loops if the first ended within a step."""
-        self.last_norm_limit: tuple[float, float] | None = None
+        self.last_norm_limit: NormLimit | None = None
         self._waiting_state: WorkerState | None = None
         """From before a call whose wait `job.step_count` has ended, which a resume must repeat."""
         self._estimated_step_count = 0

@@ -22,7 +22,7 @@ from ltps.exchange.worker.reads import RowLookup
 from ltps.link.interfaces import Peer
 from ltps.tensors.codec import limits_magnitude
 from ltps.tensors.layout import Ids, Layout, Values
-from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.tensors.model import Hyperparameters, ModelSpec, NormLimit
 from ltps.worker.array_spool import ArraySpool
 from ltps.worker.child_processes import configure_child_processes
 from ltps.worker.control import WorkerControl
@@ -252,7 +252,7 @@ class WorkerClient:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
     ) -> bool:
         """Send the final gradients of `tables`, which the step's `push_gradient` then omits.
 
@@ -281,7 +281,7 @@ class WorkerClient:
         hyperparameters: Hyperparameters,
         is_last: bool = False,
         is_flush: bool = False,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
         awaits_all_workers: bool = False,
     ) -> bool:
         """Queue `gradient`. Return False if it is refused as non-finite.

@@ -34,7 +34,7 @@ from ltps.link.interfaces import (
 from ltps.logs.training_events import BatchesSkipped, IdleStep, ReadersAwaited
 from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
-from ltps.tensors.model import Hyperparameters, ModelSpec
+from ltps.tensors.model import Hyperparameters, ModelSpec, NormLimit
 from ltps.worker.control import SUBSTITUTION_REASON, WorkerControl
 from ltps.worker.renormalization import RowRenormalizer
 
@@ -375,7 +375,7 @@ class WorkerNode:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
     ) -> None:
         """`tables` are finite."""
         if plane := self._get_caller_data_plane():
@@ -399,7 +399,7 @@ class WorkerNode:
         is_last: bool,
         is_flush: bool,
         now: float,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
         awaits_all_workers: bool = False,
         script_s: float | None = None,
         loading_s: float = 0.0,

@@ -116,6 +116,8 @@ class Gathering:
                 f"{first_name} and {second_name} sent different optimizer hyperparameters for"
                 f" step {self.step}; every worker must use the same schedule"
             )
+        # A script may list only the parameters that have a gradient on its worker.
+        unclipped = [set(item.unclipped_indexes) for item in items if item.norm_limit]
         return Description(
             next(iter(names), b""),
             tuple(sorted({segment for item in items for segment in item.segments})),
@@ -125,6 +127,7 @@ class Gathering:
             any(item.needs_complete_steps for item in items),
             idle_count,
             min((item.reference for item in items if item.reference), default=None),
+            tuple(sorted(set.intersection(*unclipped))) if unclipped else (),
         )
 
 

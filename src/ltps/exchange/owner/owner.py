@@ -29,7 +29,7 @@ from ltps.exchange.owner.clipping import (
 from ltps.exchange.owner.history import OwnerHistory, VersionHistory
 from ltps.exchange.owner.owned_rows import OwnedRows
 from ltps.exchange.owner.savepoints import Savepoints
-from ltps.exchange.owner.updater import Update, Updater
+from ltps.exchange.owner.updater import ClippedRows, Update, Updater
 from ltps.exchange.plans.plan import Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.wire.messages import ClientState, JoinOffer
@@ -135,6 +135,8 @@ class Owner(Hop):
         self._hyperparameters = b""
         self._norms = clipping.PartialNorms(context)
         self._clipping = ClippingHistory()
+        self._clipped_rows = ClippedRows(context.layout)
+        """Of the latest clipped step."""
         self._averaged_norm: tuple[int, float] | None = None
         self._summary: StepSummary | None = None
         self._corrections: dict[int, tuple[Ids, Values]] = {}
@@ -416,6 +418,9 @@ class Owner(Hop):
         if description.hyperparameters not in (b"", self._hyperparameters):
             self._set_hyperparameters(description.hyperparameters)
         current.norm_limit = current.norm_limit or description.norm_limit
+        unclipped_indexes = description.unclipped_indexes
+        if description.norm_limit and unclipped_indexes != self._clipped_rows.unclipped_indexes:
+            self._clipped_rows = ClippedRows(self._context.layout, unclipped_indexes)
         if bucket == FIRST_TILE and description.reference:
             self._summary = StepSummary(self.version, self._hyperparameters, description.reference)
         current.segments.update(description.segments)
@@ -460,7 +465,9 @@ class Owner(Hop):
             return
         history, is_clipped = self._clipping, bool(self._open.norm_limit)
         scale = history.get_late_scale(age, is_clipped)
-        if not is_clipped and (norm_limit := history.norm_limits[age - 1]):
+        if isinstance(rows.plan, StepPlan) and not self._clipped_rows.has_tables:
+            scale = 1.0
+        elif not is_clipped and (norm_limit := history.norm_limits[age - 1]):
             late_rows = Rows(rows.plan)
             for part in parts:
                 part.add_to(late_rows, scale)
@@ -496,14 +503,16 @@ class Owner(Hop):
 
     def _submit_rows(self, bucket: int, rows: Rows, positions: Ids) -> None:
         current = self._open
-        is_clipped = limits_magnitude(current.norm_limit)
+        is_clipped = (
+            limits_magnitude(current.norm_limit) and not self._clipped_rows.unclipped_indexes
+        )
         updates = self._updater.average_rows(self.version, rows, positions, is_clipped)
         if current.norm_limit:
             current.held_updates[bucket] = updates
         else:
-            self._apply_bucket(bucket, updates, 1.0)
+            self._apply_bucket(bucket, updates)
 
-    def _apply_bucket(self, bucket: int, updates: list[Update], scale: float) -> None:
+    def _apply_bucket(self, bucket: int, updates: list[Update], scale: float = 1.0) -> None:
         step = self.version
         if bucket not in self._tile_plans:
             self._updater.sample_rows(
@@ -514,7 +523,9 @@ class Owner(Hop):
                 self._rows.shared_version == step,
             )
             self._rows.is_exact = self._open.inbox.is_flush
-        self._updater.apply_updates(step, updates, scale)
+        for update in updates if scale < 1 else ():
+            update.gradient[self._clipped_rows.select_rows(update)] *= np.float32(scale)
+        self._updater.apply_updates(step, updates)
         if bucket in self._tile_plans:
             self._updater.clear_unused_rows(step, self._tile_plans[bucket], updates)
             self._tile_versions[bucket] = step + 1
@@ -539,7 +550,8 @@ class Owner(Hop):
             if not current.has_reported_norm:
                 current.has_reported_norm = True
                 updates = (item for items in current.held_updates.values() for item in items)
-                total = clipping.sum_powers((item.gradient for item in updates), norm_type)
+                matrices = (item.gradient[self._clipped_rows.select_rows(item)] for item in updates)
+                total = clipping.sum_powers(matrices, norm_type)
                 self._norms.report_total(self.version, total)
             if (norm := self._norms.take_norm(self.version, norm_type)) is None:
                 return False

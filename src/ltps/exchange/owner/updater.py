@@ -10,10 +10,10 @@ from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import NO_VALUES, Mask, Plan, Rows, list_windows, sort_by_label
 from ltps.logs.exchange_events import GradientDiscarded
 from ltps.tensors.codec import find_finite_rows
-from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Values
+from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters
 from ltps.tensors.optimizers import NO_GRADIENT
-from ltps.tensors.shard_state import ShardState, can_split_step
+from ltps.tensors.shard_state import ShardState, can_split_step, get_parameter_rows
 
 MAX_LOGGED_ROW_COUNT = 128
 
@@ -29,6 +29,28 @@ class Update:
 
     def select_rows(self, mask: Mask) -> "Update":
         return Update(self.shard, self.segment, self.ids[mask], self.gradient[mask])
+
+
+class ClippedRows:
+    """The rows of the parameters that a step's clipping includes."""
+
+    def __init__(self, layout: Layout, unclipped_indexes: tuple[int, ...] = ()) -> None:
+        self.unclipped_indexes = unclipped_indexes
+        self._segments = set(layout.table_segments.values())
+        self._is_dense_row = np.ones(layout.segments[DENSE_SEGMENT].row_count, np.bool_)
+        for index in unclipped_indexes:
+            segment, rows = get_parameter_rows(layout, layout.model.parameters[index])
+            if segment == DENSE_SEGMENT:
+                self._is_dense_row[rows.start : rows.stop] = False
+            self._segments.discard(segment)
+        self.has_tables = bool(self._segments)
+
+    def select_rows(self, update: Update) -> Mask | slice:
+        if update.segment != DENSE_SEGMENT:
+            return slice(None if update.segment in self._segments else 0)
+        if not self.unclipped_indexes or (mask := self._is_dense_row[update.ids]).all():
+            return slice(None)
+        return mask
 
 
 class Updater:
@@ -130,10 +152,8 @@ class Updater:
         """Return, by segment, the error that a row may have; None for fp32."""
         return self._precision.get_max_errors(is_exact) if self._precision else None
 
-    def apply_updates(self, step: int, updates: list[Update], scale: float = 1.0) -> None:
+    def apply_updates(self, step: int, updates: list[Update]) -> None:
         for update in updates:
-            if scale < 1:
-                update.gradient *= np.float32(scale)
             key = update.shard, update.segment
             is_continuation = update.segment != DENSE_SEGMENT and key in self._begun_segments
             self._begun_segments.add(key)

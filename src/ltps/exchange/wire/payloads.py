@@ -109,6 +109,8 @@ class Description(Struct, frozen=True):
     """The steps that the worker of `hyperparameters` has spent without a batch in this run."""
     reference: tuple[int, int] | None = None
     """If workers run an optimizer: the lowest index among them, and its weights' checksum."""
+    unclipped_indexes: tuple[int, ...] = ()
+    """Of the parameters that `norm_limit` omits."""
 
 
 class StepSummary(Struct, frozen=True):

@@ -7,7 +7,7 @@ import numpy as np
 
 from ltps.tensors.codec import find_finite_rows
 from ltps.tensors.layout import DENSE_WIDTH, Ids, Values
-from ltps.tensors.model import Hyperparameters
+from ltps.tensors.model import Hyperparameters, NormLimit
 
 TableGradients = dict[str, tuple[Ids, Values]]
 DenseViews = list[tuple[int, Values]]
@@ -67,7 +67,7 @@ class StepPush:
     is_last: bool
     is_flush: bool
     partition: int
-    norm_limit: tuple[float, float] | None = None
+    norm_limit: NormLimit | None = None
     idle_step_count: int = 0
 
 

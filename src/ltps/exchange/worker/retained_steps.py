@@ -13,9 +13,7 @@ from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, StepPus
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.tensors.layout import Ids
-from ltps.tensors.model import Hyperparameters
-
-NormLimit = tuple[float, float] | None
+from ltps.tensors.model import Hyperparameters, NormLimit
 
 STEP_BYTE_LIMIT = 16 << 20
 """Copying a larger gradient would cost more than 3% of a step that is bound by bandwidth."""
@@ -35,7 +33,9 @@ class RetainedSteps:
         self._requests: dict[int, list[dict[str, Ids]]] = {}
         """By step: the lookups of the steps that the script has yet to push."""
         self._lookahead = 0
-        self._open_rows: tuple[TableGradients, Hyperparameters, bool, NormLimit] | None = None
+        self._open_rows: tuple[TableGradients, Hyperparameters, bool, NormLimit | None] | None = (
+            None
+        )
         self._open_views: DenseViews = []
         self._has_pushed_last = False
         self._resend_stop_step: int | None = None
@@ -75,7 +75,7 @@ class RetainedSteps:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: NormLimit,
+        norm_limit: NormLimit | None,
     ) -> None:
         self._open_rows = tables, hyperparameters, is_flush, norm_limit
         if not self.is_resending:

@@ -38,7 +38,7 @@ from ltps.link.interfaces import Message, PeerId
 from ltps.logs.exchange_events import DiscardReason, WorkerConnected, WorkerStep
 from ltps.logs.training_events import DataEnded
 from ltps.tensors.layout import Ids, Values
-from ltps.tensors.model import Hyperparameters
+from ltps.tensors.model import Hyperparameters, NormLimit
 from ltps.tensors.shard_state import can_split_step
 
 
@@ -212,7 +212,7 @@ class WorkerExchange:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: tuple[float, float] | None = None,
+        norm_limit: NormLimit | None = None,
     ) -> None:
         """Send all tables' finite gradients, ahead of a `push_gradient` with that `norm_limit`."""
         self._begin_push(tables, hyperparameters, is_flush, norm_limit)
@@ -232,7 +232,7 @@ class WorkerExchange:
         tables: TableGradients,
         hyperparameters: Hyperparameters,
         is_flush: bool,
-        norm_limit: tuple[float, float] | None,
+        norm_limit: NormLimit | None,
     ) -> Description:
         context, layout, step = self.context, self.context.layout, self.step
         segments = sorted(layout.table_segments[name] for name in tables)
@@ -243,12 +243,13 @@ class WorkerExchange:
         description = self._description = Description(
             msgspec.msgpack.encode(hyperparameters, order="sorted") if hyperparameters else b"",
             tuple(segments),
-            norm_limit,
+            norm_limit and norm_limit[:2],
             is_flush,
             is_flush or norm_limit is not None or self._has_unsplittable_rows(hyperparameters),
             self._needs_complete_steps,
             self.idle_step_count,
             (context.identity.index, self.weights_checksum) if layout.worker_rows else None,
+            norm_limit[2:] if norm_limit else (),
         )
         if context.topology.has_tables:
             self._send_private_rows()

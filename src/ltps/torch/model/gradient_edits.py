@@ -46,11 +46,14 @@ class GradientMonitor:
         self,
         names: Mapping[Tensor, str],
         worker_count: int,
-        clip_gradient_norm: Callable[[float, float], Tensor],
+        clip_gradient_norm: Callable[[float, float, list[Tensor]], Tensor],
         cancel_clipping: Callable[[], None],
+        backward_parameters: Iterable[Tensor] = (),
     ) -> None:
         global _monitor
         self.names, self.ids = names, set(map(id, names))
+        self.backward_ids = set(map(id, backward_parameters))
+        """PyTorch updates these in the backward pass, after which they have no gradient."""
         self.is_averaged = worker_count > 1
         self.clip_gradient_norm = clip_gradient_norm
         self.clipped: ClippedGradients | None = None
@@ -219,23 +222,21 @@ def _clip_gradient_norm(
 ) -> Tensor:
     """Replaces `clip_grad_norm_`."""
     parameters = [parameters] if isinstance(parameters, Tensor) else list(parameters)
-    ids, monitor = set(map(id, parameters)), _monitor
+    if monitor := _monitor:
+        parameters = [item for item in parameters if id(item) not in monitor.backward_ids]
+    ids = set(map(id, parameters))
     gradients = [item.grad for item in parameters if item.grad is not None]
     has_tables = any(gradient.is_sparse for gradient in gradients)  # PyTorch cannot clip them.
     if not (monitor and ids & monitor.ids and (monitor.is_averaged or has_tables)):
         return clip_locally(parameters, max_norm, norm_type, error_if_nonfinite, foreach)
-    for parameter, name in monitor.names.items():
-        if id(parameter) in ids or parameter.grad is None:
-            continue
-        if max_norm == math.inf:  # The idiom for logging a norm.
-            return nn.utils.get_total_norm(gradients, norm_type, error_if_nonfinite, foreach)
-        raise RuntimeError(
-            f"clip_grad_norm_ omits {name!r}, but the shards can only clip all gradients together; "
-            "pass model.parameters(), which may include tables"
-        )
+    others = (item for item in monitor.names if id(item) not in ids)
+    if max_norm == math.inf and any(item.grad is not None for item in others):
+        # The idiom for logging norms, of which the shards compute one per step.
+        values = [item.coalesce().values() if item.is_sparse else item for item in gradients]
+        return nn.utils.get_total_norm(values, norm_type, error_if_nonfinite, foreach)
     if monitor.nonlinear_name == "clip_grad_norm_":
         raise RuntimeError("call clip_grad_norm_ once per step, after the last backward pass")
-    norm = monitor.clip_gradient_norm(max_norm, norm_type)
+    norm = monitor.clip_gradient_norm(max_norm, norm_type, parameters)
     if error_if_nonfinite and not norm.isfinite():
         raise RuntimeError(f"error_if_nonfinite=True, and the gradient's norm is {float(norm)}")
     if max_norm < math.inf:

@@ -2,7 +2,7 @@
 
 import functools
 import gc
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 
 import torch
 from torch import Tensor, nn
@@ -56,11 +56,11 @@ class ParameterAudit:
     def reset_step(self) -> None:
         self._updated_names.clear()
 
-    def check_clipping(self) -> None:
-        for name in self._backward_names[:1]:
+    def check_clipping(self, omitted_names: Container[str]) -> None:
+        for name in (item for item in self._backward_names if item not in omitted_names):
             raise RuntimeError(
                 f"clip_gradient_norm would also clip {name!r}, which PyTorch updates before any "
-                f"clipping; {_BACKWARD_ADVICE}"
+                f"clipping; pass the other `parameters`, or {_BACKWARD_ADVICE}"
             )
 
     def check_gradients(self) -> None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 
 import numpy as np
 import torch
@@ -177,15 +177,17 @@ class ModelReplica:
         }
 
     @torch.no_grad()
-    def compute_gradient_norms(self, norm_type: float) -> dict[str, float]:
+    def compute_gradient_norms(
+        self, norm_type: float, omitted: Container[str] = ()
+    ) -> dict[str, float]:
         """Return the norm of each gradient that exists, by the name of its parameter."""
         gradients = {
             name: item.grad.to_dense()
             for name, item in self._dense_parameters.items()
-            if item.grad is not None
+            if item.grad is not None and name not in omitted
         }
         for name, table in self.tables.items():
-            if (rows := table.get_gradient()) is not None:
+            if name not in omitted and (rows := table.get_gradient()) is not None:
                 gradients[name] = torch.from_numpy(rows[1])
         return {
             name: float(torch.linalg.vector_norm(item, norm_type))
