@@ -4,6 +4,7 @@ Each lookup that has to wait for rows is compared with the batch's integer tenso
 only a hint for the current step, so it never changes a result (journal/id-prediction.md).
 """
 
+import copy
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -123,7 +124,8 @@ def _walk_batch(value: Any, path: tuple[Any, ...]) -> Iterator[tuple[tuple, np.n
     elif isinstance(value, list | tuple):
         children = enumerate(value)
     elif type(value).__name__ == "KeyedJaggedTensor":
-        children = ((key, jagged.values()) for key, jagged in value.to_dict().items())
+        features = copy.copy(value).to_dict()  # Its caches would change the batch's digest.
+        children = ((key, jagged.values()) for key, jagged in features.items())
     else:
         slots = getattr(value, "__slots__", ())
         attributes = {name: getattr(value, name, None) for name in slots}

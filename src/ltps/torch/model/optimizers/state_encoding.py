@@ -56,6 +56,14 @@ class OptimizerState:
             **{f"group {name}": group for name, group in self._groups.items()},
             **{f"optimizer {index}": member for index, member in enumerate(members)},
         }
+        self._tensors = {
+            (index, name): value
+            for index, member in enumerate(members)
+            for name, value in vars(member).items()
+            if isinstance(value, Tensor) and value not in names
+        }
+        """Attributes that keep their identity, since views or keys of the state may need it."""
+        self._references |= {f"tensor {key}": item for key, item in self._tensors.items()}
         self._packages = {
             base.__module__.partition(".")[0] for item in members for base in type(item).__mro__
         } - {"torch", "builtins", "abc", "typing"}
@@ -63,7 +71,7 @@ class OptimizerState:
         self._scheduled_ids = set(map(id, optimizer.param_groups))
         self.record_mappings()
         self._initial_digests = {
-            key: self._compute_digest(scope[key[1]]) for key, scope in self._list_attributes(())
+            key: self._compute_digest(value) for key, value in self._list_attributes(())
         }
 
     def record_mappings(self) -> None:
@@ -75,11 +83,14 @@ class OptimizerState:
         return {**dict(enumerate(map(vars, self._members))), **self._groups}
 
     def _list_attributes(self, own_keys: Container[tuple[int, str]]) -> list[tuple[Any, Any]]:
-        """Return ((scope key, name), scope) for each value that is no hyperparameter."""
+        """Return ((scope key, name), value) for each value that is no hyperparameter."""
         return [
-            ((key, name), scope)
+            (
+                (key, name),
+                value.detach() if value is self._tensors.get((key, name), self) else value,
+            )
             for key, scope in self._list_scopes().items()
-            for name in list(scope)
+            for name, value in list(scope.items())
             if name not in (("params",) if key in self._groups else _UNSAVED_ATTRIBUTES)
             if not name.endswith("_hooks")
             if id(scope) not in self._scheduled_ids or (id(scope), name) in own_keys
@@ -99,12 +110,17 @@ class OptimizerState:
             for index, mapping in enumerate(self._mappings)
         ]
         attributes = {
-            key: encoder.build_tree(scope[key[1]], key[1])
-            for key, scope in self._list_attributes(own_keys)
+            key: encoder.build_tree(value, key[1])
+            for key, value in self._list_attributes(own_keys)
             if key not in self._initial_digests
-            or self._initial_digests[key] != self._compute_digest(scope[key[1]])
+            or self._initial_digests[key] != self._compute_digest(value)
         }
-        return states, attributes
+        kept_keys = [
+            key
+            for key, item in self._tensors.items()
+            if vars(self._members[key[0]]).get(key[1]) is item
+        ]
+        return states, attributes, kept_keys
 
     def load_values(self, saved: Any) -> list[tuple[int, str]]:
         """Load a result of `save_values`, and return its `own_keys`."""
@@ -114,7 +130,11 @@ class OptimizerState:
                 mapping.clear()
                 mapping.update(decoder.parse_tree(tree))
         for (key, name), tree in saved[1].items():
-            scopes.get(key, {})[name] = decoder.parse_tree(tree)
+            value = decoder.parse_tree(tree)
+            if (key, name) in saved[2] and (tensor := self._tensors.get((key, name))) is not None:
+                tensor.data = tensor.data.copy_(value) if tensor.shape == value.shape else value
+            else:
+                scopes.get(key, {})[name] = value
         return [(id(scopes[key]), name) for key, name in saved[1] if key in self._groups]
 
 
@@ -131,6 +151,8 @@ class _Encoder:
         kind = type(value)
         if isinstance(value, enum.Enum):
             return "name", kind.__module__, f"{kind.__qualname__}.{value.name}"
+        if kind is int and isinstance(self._keys.get(value), str):  # As in `state[id(parameter)]`.
+            return "id", self._keys[value]
         if isinstance(value, _PLAIN_TYPES):
             return value
         if id(value) in self._keys:
@@ -148,7 +170,8 @@ class _Encoder:
         self._values.append(value)
         key = self._keys[id(value)] = len(self._values)
         if isinstance(value, Tensor) and value.layout == torch.strided:
-            return "tensor", key, value.detach(), value.requires_grad
+            strides = torch.empty_like(value, device="meta").stride()  # They affect the rounding.
+            return "tensor", key, value.detach(), strides, value.requires_grad
         if kind is torch.Generator:
             return "generator", key, value.get_state()
         if kind in (list, set, deque):
@@ -186,13 +209,17 @@ class _Decoder:
         match tree:
             case "reference", key:
                 return self._objects[key]
+            case "id", key:
+                return id(self._objects[key])
             case "tuple", items:
                 return tuple(map(self.parse_tree, items))
             case "device", name:
                 return torch.device(name)
             case "name", module, name:
                 return self._get_object(module, name)
-            case "tensor", key, tensor, requires_grad:
+            case "tensor", key, tensor, strides, requires_grad:
+                if tensor.stride() != strides:
+                    tensor = tensor.new_empty_strided(tensor.shape, strides).copy_(tensor)
                 return self._objects.setdefault(key, tensor.requires_grad_(requires_grad))
             case "generator", key, state:
                 return self._objects.setdefault(key, torch.Generator().set_state(state))
