@@ -84,10 +84,11 @@ class OptimizerState:
 
     def _list_attributes(self, own_keys: Container[tuple[int, str]]) -> list[tuple[Any, Any]]:
         """Return ((scope key, name), value) for each value that is no hyperparameter."""
+        tensor_ids = set(map(id, self._tensors.values()))
         return [
             (
                 (key, name),
-                value.detach() if value is self._tensors.get((key, name), self) else value,
+                value.detach() if id(value) in tensor_ids else value,
             )
             for key, scope in self._list_scopes().items()
             for name, value in list(scope.items())
