@@ -159,6 +159,9 @@ class ScriptedClient:
     def submit_record(self, record):
         self.records[getattr(record, "step", None)] = record
 
+    def is_checkpoint_step(self, step):
+        return self._start.needs_state
+
     def offer_state(self, generation, step, encode):
         self._encode_offer = encode
 

@@ -27,7 +27,7 @@ class ChangingClient(RecordingClient):
             self.dense += self._step / 3  # The mean of the weights is a metric that improves.
         return start
 
-    def average_metrics(self, values, weight, progress, record_result, arrays=None):
+    def average_metrics(self, values, weight, progress, record_result, arrays=None, *_):
         record_result(values)
         return values
 

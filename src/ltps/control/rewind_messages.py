@@ -50,7 +50,7 @@ class GradientsOffered(Message, frozen=True):
     last_step: int | None = None
     """None if the worker has no further step."""
     first_repeatable_step: int = 0
-    """Another worker's successor cannot repeat an earlier iteration, as for a call in it."""
+    """Follows the step of its latest call of all workers; see coordinator/retained_calls.py."""
     record_problem: str | None = None
     """Why the script makes no records."""
     gap_reason: str = ""

@@ -1,10 +1,14 @@
 """The messages by which scripts end the job early, report activity and pool metrics."""
 
+from typing import Literal
+
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.link.interfaces import Message
 
 LoopProgress = tuple[int, float]
 """A worker's epoch, and the batches that it has taken in that; infinite after its loop."""
+ScriptPhase = Literal["before_loops", "in_step", "between_steps"]
+"""A step's record precedes the calls "in_step", and follows the others of that step."""
 LAST_ITERATION = 2.0**62
 """Stands for the batch count in the last iteration of an epoch, whatever its length."""
 
@@ -84,6 +88,9 @@ class MetricsOffered(Message, frozen=True):
     """`progress`, or else that as of the sender's latest batch."""
     arrays: EncodedArrays | None = None
     """Those of `sum_tensors`, whose offer has no `values`."""
+    phase: ScriptPhase = "between_steps"
+    call_index: int = 0
+    """Among the offers of the sender's process."""
 
     @property
     def is_barrier(self) -> bool:

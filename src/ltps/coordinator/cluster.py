@@ -9,6 +9,7 @@ from ltps.coordinator.membership import Membership
 from ltps.coordinator.partial_batches import PartialBatchDetector
 from ltps.coordinator.placement import Connectivity
 from ltps.coordinator.replicas import ReplicaSet
+from ltps.coordinator.retained_calls import RetainedCalls
 from ltps.coordinator.rollbacks import RollbackHistory
 from ltps.coordinator.run_request import RunRequest
 from ltps.coordinator.run_tracker import RunTracker, is_own_record
@@ -48,6 +49,7 @@ class Cluster:
         self._has_blocked_path_warning = False
         self.rollbacks = RollbackHistory(context.config, clock)
         self.sequential_steps = SequentialSteps(self.membership)
+        self.retained_calls = RetainedCalls(context.config.cluster.worker_count)
         self.partial_batches = PartialBatchDetector()
         self.servers: list[Member] = []
         """The responsive servers."""

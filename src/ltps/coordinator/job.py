@@ -315,6 +315,8 @@ class JobController:
             hang = handle_hung_disks(self.cluster, self._generation)
             failure = None if self._stop else hang
         failure = failure or (self._checkpoints.find_failure() if self._checkpoints else None)
+        if self._generation and (call_failure := self.cluster.retained_calls.failure):
+            failure, is_process_lost = call_failure, False
         if self._generation and failure:
             self._rewind_request = self._request_rewind(self._generation, is_process_lost)
         if self._generation is None or failure:
@@ -362,6 +364,7 @@ class JobController:
                     peer_id, f"not ready for generation {generation.number}"
                 )
         last_start = self._clock.now if self._checkpoint_time is None else self._checkpoint_time
+        self.cluster.retained_calls.begin_generation(generation.placement, self._attempt is None)
         self._generation, self._attempt = generation, None
         self._checkpoints = CheckpointScheduler(self.cluster, generation, last_start)
         self._placement = PlacementController(self.cluster, generation, self.term)

@@ -130,9 +130,12 @@ class RewindPlanner:
         absent -= {member.peer.index for member in workers}
         is_sequential = self._cluster.sequential_steps.is_required
         computing = {*successors, *(absent if is_sequential else ())}
+        call_stop_step = max((item.first_repeatable_step for item in survivors.values()), default=0)
         if computing:
-            first_step = max((item.first_repeatable_step for item in survivors.values()), default=0)
-            steps.restrict(first_step.__le__, "a successor would repeat a call of all workers")
+            first_step = min(call_stop_step, self._cluster.retained_calls.first_step)
+            steps.restrict(
+                float(first_step).__le__, "a successor would repeat a call of all workers"
+            )
         records = _index_steps({member: item.record_steps for member, item in offers.items()})
         keepers = {index: records[index] for index in sorted(computing) if is_sequential}
         problem = next(filter(None, (item.record_problem for item in survivors.values())), None)
@@ -142,7 +145,8 @@ class RewindPlanner:
         if absent and not self._may_omit_workers(absent, request):
             return None
         step = max(steps.steps)
-        rewind = Rewind(source, {index: item[step].peer for index, item in keepers.items()})
+        record_servers = {index: item[step].peer for index, item in keepers.items()}
+        rewind = Rewind(source, record_servers, call_stop_step)
         return RewindPlan(rewind, step, [item[step] for item in holders], workers, successors)
 
     def _restrict_to_survivors(

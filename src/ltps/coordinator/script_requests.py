@@ -34,6 +34,7 @@ class ScriptRequests:
         """The latest `script_activity_time` of any worker."""
         self._cluster = cluster
         self._best = best
+        self._retained = cluster.retained_calls
         self._membership = cluster.membership
         self._finish_recipients: set[Member] = set()
         self._finish_senders: set[Member] = set()
@@ -62,7 +63,11 @@ class ScriptRequests:
                 self._buffers.handle_reply(message)
             case messages.ScriptActive():
                 member.script_activity_time = self.activity_time = self._cluster.clock.now
-            case messages.MetricsOffered():
+            case messages.MetricsOffered() if result := self._retained.find_result(
+                member.peer.index, message
+            ):
+                self._membership.send_message(member, result)
+            case messages.MetricsOffered() if not self._retained.failure:
                 self._offers = {
                     other: offer
                     for other, offer in self._offers.items()
@@ -97,7 +102,7 @@ class ScriptRequests:
         if are_workers_known:
             self._buffers.forward_requests(workers)
         for result in self._inherited_results:
-            self._send_result(result)
+            self._send_result(result, is_complete=False)
         # A worker withdraws its offer when it learns of the rollback.
         generation = self._cluster.catalog.generation
         if any(offer.generation < generation for offer in self._offers.values()):
@@ -120,7 +125,8 @@ class ScriptRequests:
             self._averaging = None
             return
         if not self._best.is_awaiting_snapshot:
-            self._send_result(averaging.result)
+            is_complete = len(workers) == self._cluster.config.cluster.worker_count
+            self._send_result(averaging.result, is_complete)
             self._averaging = None
 
     def _is_undone(self, request: messages.FinishRequested) -> bool:
@@ -260,12 +266,15 @@ class ScriptRequests:
             self._warn_of_mean(f"at step {step} has no values of {names}, which {cause}")
         return not missing
 
-    def _send_result(self, result: messages.MetricsAveraged) -> None:
+    def _send_result(self, result: messages.MetricsAveraged, is_complete: bool) -> None:
+        offers = {}
         for member, offer in list(self._offers.items()):
             if offer.offer_id in result.offer_ids:
-                del self._offers[member]
+                offers[member.peer.index] = self._offers.pop(member)
                 self._averaging = None
                 self._membership.send_message(member, result)
+        if offers:
+            self._retained.add_call(offers, result, is_complete)
 
     def _send_once(self, message: Message, members: list[Member], recipients: set[Member]) -> None:
         for member in members:

@@ -19,6 +19,8 @@ class Rewind(msgspec.Struct, frozen=True):
     source_generation: int
     record_servers: dict[int, Peer]
     """By index of a successor in a sequential job: where its record of the first step is."""
+    call_stop_step: int = 0
+    """Follows the step of the survivors' latest call of all workers."""
 
 
 class Assignment(msgspec.Struct, frozen=True):

@@ -314,7 +314,8 @@ class WorkerSteps:
 
     def _record_step(self, start: StepStart, encode: Callable[[], WorkerState]) -> None:
         if self.is_sequential:
-            self.recorder.record_step(start.step, encode, start.needs_state or start.is_restore)
+            is_required = start.is_restore or self._client.is_checkpoint_step(start.step)
+            self.recorder.record_step(start.step, encode, is_required)
 
     def offer_state(self, is_mid_iteration: bool = False, is_thorough: bool = False) -> None:
         state = self.state

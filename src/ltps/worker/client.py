@@ -13,7 +13,7 @@ import numpy as np
 
 from ltps.config.schema import DataScope
 from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
-from ltps.control.script_messages import FinishRequested, LoopProgress
+from ltps.control.script_messages import FinishRequested, LoopProgress, ScriptPhase
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, OptimizerSnapshot, Outcome, WorkerState
 from ltps.exchange.wire.payloads import StepSummary
@@ -317,6 +317,9 @@ class WorkerClient:
         if self._control:
             self._loop.call_soon(lambda _: self._node.submit_record(record))
 
+    def is_checkpoint_step(self, step: int) -> bool:
+        return self._control is not None and self._control.flushed_version == step
+
     def offer_state(
         self, generation: int, step: int, encode: Callable[[], WorkerState] | None
     ) -> None:
@@ -368,6 +371,7 @@ class WorkerClient:
         progress: LoopProgress | None,
         record_result: Callable[[Any], None],
         arrays: EncodedArrays | None = None,
+        phase: ScriptPhase = "between_steps",
     ) -> Any:
         """Return the means, or the sums of `arrays`; see `WorkerNode.average_metrics`.
 
@@ -376,6 +380,7 @@ class WorkerClient:
         """
         if self._control is None:
             return values if arrays is None else arrays
+        self._control.script_phase = phase
 
         def finish_call(set_result: Callable[[Any], None], result: Any) -> None:
             if result is not None:

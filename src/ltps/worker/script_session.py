@@ -34,6 +34,8 @@ class ScriptSession(SessionNode):
         self.buffer_reply: messages.BuffersProvided | None = None
         self.has_outdated_metrics = False
         """Whether the next offer is of an earlier version than its step."""
+        self.script_phase: messages.ScriptPhase = "between_steps"
+        """That of the next offer."""
         self.lacks_exported_buffers = False
         """Whether the script's metrics are of other buffers than the finished job's."""
         self._buffer_requests: list[messages.BuffersRequested] = []
@@ -50,6 +52,7 @@ class ScriptSession(SessionNode):
         self._activity_time = self._step_time = 0.0
         self._checked_version: object = None
         self._offer_ids = itertools.count(int.from_bytes(context.network.peer_id[:7]))
+        self._call_indexes = itertools.count()
         self._offer: messages.MetricsOffered | None = None
         self._result: messages.MetricsAveraged | None = None
         self._averaging: messages.AveragingStarted | None = None
@@ -164,6 +167,8 @@ class ScriptSession(SessionNode):
             is_repeated,
             position,
             arrays,
+            self.script_phase,
+            next(self._call_indexes),
         )
         self._send_persistent(self._offer)
 

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 import torch
 
-from ltps.control.script_messages import LAST_ITERATION, LoopProgress
+from ltps.control.script_messages import LAST_ITERATION, LoopProgress, ScriptPhase
 from ltps.control.sequential_messages import BEFORE_FIRST_STEP
 from ltps.control.tensor_sums import EncodedArrays, SumError, check_size, get_byte_count
 from ltps.torch.model.replica import ModelReplica
@@ -138,8 +138,12 @@ class MetricAverager:
         arrays: EncodedArrays | None = None,
     ) -> Any:
         self._steps.store_renormalized_rows()  # The best checkpoint may be of this version.
+        phase: ScriptPhase = "in_step" if self._steps.is_step_open else "between_steps"
+        phase = phase if self._state.source else "before_loops"
         try:
-            return self._client.average_metrics(values, weight, progress, record_result, arrays)
+            return self._client.average_metrics(
+                values, weight, progress, record_result, arrays, phase
+            )
         except JobEndedError:
             if self._steps.is_finished:
                 raise RuntimeError("the job has finished and its coordinator is lost") from None
