@@ -3,6 +3,10 @@
 python -m benchmarks.recovery reference server:1 worker:2=pause server:0=drain server:2=slow
 
 "slow" runs a process for a seventh of the time, and "half" for half of it.
+
+python -m benchmarks.recovery hosts worker relay worker-host server server-host rotation
+
+The job "hosts" has a DataLoader and several launchers; see benchmarks/lost_time.py.
 """
 
 import math
@@ -17,6 +21,7 @@ from typing import Annotated
 
 import typer
 
+from benchmarks.lost_time import measure_lost_times
 from ltps.logs.event_log import Record
 from tests.recovery.support import throttle_process
 from tests.support.jobs import LTPS_COMMAND, Job, JobRunner
@@ -123,6 +128,9 @@ def run_benchmark(
     window_s: float = 10,
 ) -> None:
     """Inject each fault in turn into a job that has sync.step_deadline_ms."""
+    if job_name == "hosts":
+        measure_lost_times(faults, settings or [], window_s)
+        return
     assignments = ["job.step_count=1000000", "checkpoint.interval_s=5", *(settings or [])]
     with tempfile.TemporaryDirectory() as directory, JobRunner(Path(directory)) as jobs:
         options = [f"--set={assignment}" for assignment in assignments]

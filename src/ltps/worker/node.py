@@ -72,9 +72,11 @@ class WorkerNode:
         self.control = WorkerControl(context)
         self.control.has_final_parameters = self._has_version
         self.control.has_pushed_step = self._has_pushed_step
-        self.control.is_idle = lambda: self._is_idle
+        self.control.is_idle = lambda: (
+            self._is_idle and not (self._data_plane and self._steps.is_resending)
+        )
         self._is_idle = False
-        """Whether the caller waits for readers or for the end of the job."""
+        """Whether the caller waits for readers or for the end of the job; outdated in a resend."""
         self._reader_wait_start_time: float | None = None
         self._interrupted_script_s = 0.0
         self._inherited_wait_count = 0
