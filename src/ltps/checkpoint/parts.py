@@ -119,6 +119,8 @@ def encode_workers_part(
     for index, state in sorted(states.items()):
         contents[f"{index}.buffers"] = state.buffers
         contents[f"{index}.trainer_state"] = state.trainer_state
+        if state.shared_state:
+            contents[f"{index}.shared_state"] = state.shared_state
         if state.idle_step_count:
             contents[f"{index}.idle_step_count"] = b"%d" % state.idle_step_count
         if names := state.changed_buffer_names:
@@ -153,6 +155,7 @@ def decode_workers_part(data: bytes) -> dict[int, WorkerState]:
                 decode_names(f"{index}.changed_buffer_names"),
                 decode_names(f"{index}.recomputed_buffer_names"),
                 decode_snapshot(f"{index}.optimizer_snapshot"),
+                contents.get(f"{index}.shared_state", b""),
             )
             for index, step in header.metadata.items()
         }

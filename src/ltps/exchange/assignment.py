@@ -103,11 +103,13 @@ class WorkerState(msgspec.Struct, frozen=True):
     recomputed_buffer_names: tuple[str, ...] = ()
     """Those that the script has changed after its last loop, which thus belong to `step`."""
     optimizer_snapshot: OptimizerSnapshot | None = None
+    shared_state: bytes = b""
+    """The script's large moving averages. A checkpoint has only those of worker 0."""
 
     def get_byte_count(self) -> int:
         snapshot = self.optimizer_snapshot
-        shared_count = len(snapshot.weights) + len(snapshot.state) if snapshot else 0
-        return len(self.buffers) + len(self.trainer_state) + shared_count
+        parts = (snapshot.weights, snapshot.state) if snapshot else ()
+        return sum(map(len, (self.buffers, self.trainer_state, self.shared_state, *parts)))
 
     def get_buffer_version(self) -> int:
         """Return the version of the parameters that `buffers` belong to."""

@@ -121,8 +121,8 @@ class ServerNode(SessionNode):
             self._standby_sender.send_pieces(self._generation)
             self._report_deliveries(self.data_plane)
             self._part_creator.create_workers_part(self._assignments.workers.values())
-            if self._snapshot_service and 0 in self.data_plane.states:
-                self._snapshot_service.send_replies(self._assignments.workers)
+            if service := self._snapshot_service:
+                service.send_replies(self._assignments.workers, 0 in self.data_plane.states)
             if self.data_plane.failure and messages.StopRequested not in self._persistent_messages:
                 self.request_stop(ExitCode.FAILED, self.data_plane.failure, save=False)
             for state in self._source.states.values():
@@ -296,7 +296,10 @@ class ServerNode(SessionNode):
             return
         self._network.add_peer(worker)
         reply = messages.WorkerStatesReply(self._generation, states)
-        self._network.send_message(worker.peer_id, reply)
+        if self._snapshot_service and any(state.shared_state for state in states.values()):
+            self._snapshot_service.queue_reply(worker, reply)
+        else:
+            self._network.send_message(worker.peer_id, reply)
 
     def _renormalize_rows(self, source: PeerId, request: RenormalizationRequested) -> None:
         plane, worker = self.data_plane, self._assignments.workers.get(source)

@@ -414,7 +414,7 @@ class WorkerControl(ScriptSession):
             self._exchange.handle_message(source, message)
         elif self._next_assignment and self._next_assignment.generation == message.generation:
             self.restored_states, self.step, assignment = (
-                message.states,
+                _spread_shared_state(message.states),
                 None,
                 self._next_assignment,
             )
@@ -539,6 +539,8 @@ class WorkerControl(ScriptSession):
         if self.assignment is None or self.identity is None:
             raise RuntimeError("a worker state was submitted before the first assignment")
         state = self.optimizer_snapshots.attach_snapshot(self._generation, state)
+        if self.identity.index:
+            state = msgspec.structs.replace(state, shared_state=b"")
         if self._is_unconfirmed():
             self._unconfirmed_states.append((state, is_final))
             return
@@ -556,3 +558,8 @@ class WorkerControl(ScriptSession):
         if (source := self._initial_values) is None or self.identity is None:
             raise CheckpointError(f"initial values were released after step {self.saved_step}")
         return source.read_range(request, self.identity.index)
+
+
+def _spread_shared_state(states: dict[int, WorkerState]) -> dict[int, WorkerState]:
+    data = max((state.shared_state for state in states.values()), key=len, default=b"")
+    return {key: msgspec.structs.replace(item, shared_state=data) for key, item in states.items()}

@@ -1,6 +1,7 @@
 """The state that a worker adds to a checkpoint: buffers, hyperparameter edits and `state`."""
 
 import contextlib
+import zlib
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, Protocol, runtime_checkable
 
@@ -12,6 +13,7 @@ from torch.utils._pytree import tree_leaves
 
 from ltps.checkpoint.parts import list_changed_buffers
 from ltps.exchange.assignment import WorkerState
+from ltps.logs.table_events import ModelNotice
 from ltps.tensors.model import ModelSpec, get_plain_name
 from ltps.torch.model.non_persistent_buffers import NonPersistentBuffers
 from ltps.torch.model.overlap.pending import get_state_entries
@@ -24,7 +26,10 @@ from ltps.torch.restore.serialization import (
 )
 
 MAX_STATE_BYTES = 32 << 20
-"""A worker's state travels in one reliable message."""
+"""The server of shard 0 holds several states of every worker."""
+MAX_SHARED_BYTES = 300 << 20
+"""Worker 0's state travels in one reliable message, with the snapshot of the optimizers."""
+_MIN_SHARED_BYTES = MAX_STATE_BYTES - (1 << 20)
 
 
 @runtime_checkable
@@ -63,6 +68,8 @@ class LocalState:
         self.model = model
         self.input_crc: int | None = None
         """Set by the owner; see `compute_input_crc`."""
+        self.emit_notice: Callable[[ModelNotice], None] = lambda notice: None
+        self._dense_shapes = {item.shape for item in spec.parameters if not item.is_table} - {()}
         self._optional_buffers = {
             get_plain_name(f"{prefix}.{name}".lstrip(".")): (module, name)
             for prefix, module in model.named_modules(remove_duplicate=False)
@@ -140,7 +147,9 @@ class LocalState:
         self.restore_own_buffers()
         buffers = {name: value.detach().clone() for name, value in self._get_buffers().items()}
         self._snapshot_buffers, restored = buffers, self._restored_state
-        encode_user_values = snapshot_value(self._get_user_values(), "state")
+        own_values, shared_values = self._split_user_values()
+        encode_user_values = snapshot_value(own_values, "state")
+        encode_shared = snapshot_value(shared_values, "state") if shared_values else bytes
         edits, object_names = self._schedule.save_edits(), self._list_object_names()
         non_persistent = self._non_persistent.get_adopted_values()
         is_initial, self._has_snapshot = not self._has_snapshot, True
@@ -152,6 +161,12 @@ class LocalState:
                 "hyperparameters": edits,
                 "object_names": object_names,
             }
+            if len(shared := encode_shared()) > MAX_SHARED_BYTES:
+                raise ValueError(
+                    f"the copies of parameters in `state` take {len(shared)} bytes; the limit is "
+                    f"{MAX_SHARED_BYTES}"
+                )
+            values |= {"shared_crc": zlib.crc32(shared)} if shared else {}
             data = encode_tensors(buffers)
             earlier = encode_earlier and encode_earlier()
             earlier = earlier if earlier and earlier[0] != values["state"] else None
@@ -165,12 +180,13 @@ class LocalState:
                 if byte_count < MAX_STATE_BYTES - (1 << 16):
                     values["trainer"]["earlier_state"] = earlier
             names = list_changed_buffers(data, restored) if restored else ()
-            state = WorkerState(step, data, encode_value(values, "checkpoint"), 0, names)
+            trainer_state = encode_value(values, "checkpoint")
+            state = WorkerState(step, data, trainer_state, 0, names, shared_state=shared)
             if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_STATE_BYTES:
                 raise ValueError(
                     f"buffers and `state` take {byte_count} bytes; the limit is {MAX_STATE_BYTES}. "
                     "Make large constants frozen parameters, or non-persistent buffers that all "
-                    "workers build equally."
+                    "workers build equally. Put a moving average of parameters into `state`."
                 )
             return state
 
@@ -180,7 +196,16 @@ class LocalState:
         """Load `state`, and return the fields of the `trainer_values` that it was taken with."""
         self.restore_buffers(state)
         values = decode_value(state.trainer_state)
-        self.restore_user_values(values["state"], values.get("object_names"))
+        crc, data = values.get("shared_crc"), state.shared_state
+        shared = {} if crc is None else decode_value(data) if data else None
+        if crc not in (None, zlib.crc32(data)):
+            names = list(shared or ())[:3]
+            message = (
+                f"the entries {names} of `state` differed between the workers, but are too large "
+                "to be saved for each; all workers continue with those of worker:0"
+            )
+            self.emit_notice(ModelNotice(message, is_warning=True, may_harm_model=True))
+        self.restore_user_values(values["state"], values.get("object_names"), shared)
         self._schedule.load_edits(values.get("hyperparameters"))
         if "rng" in values:  # Written by release 0.1.
             return values["trainer"] | {"random_states": {"torch": values["rng"].numpy().tobytes()}}
@@ -188,7 +213,10 @@ class LocalState:
 
     def copy_user_values(self) -> Callable[[], tuple[bytes, list[Any]]]:
         """Copy `state`. Return a function that encodes the arguments of `restore_user_values`."""
-        encode, names = snapshot_value(self._get_user_values(), "state"), self._list_object_names()
+        encode, names = (
+            snapshot_value(self._split_user_values()[0], "state"),
+            self._list_object_names(),
+        )
         return lambda: (encode(), names)
 
     @contextlib.contextmanager
@@ -202,10 +230,37 @@ class LocalState:
         finally:
             self.restore_user_values(data, names)
 
-    def restore_user_values(self, data: bytes, object_names: list[Any] | None) -> None:
-        if self.unloaded_objects or data != encode_value(self._get_user_values(), "state"):
+    def restore_user_values(
+        self, data: bytes, object_names: list[Any] | None, shared: dict[Any, Any] | None = None
+    ) -> None:
+        """Without `shared`, the shared entries keep their values."""
+        own_values, shared_values = self._split_user_values()
+        if self.unloaded_objects or shared or data != encode_value(own_values, "state"):
             names = self._list_object_names() if object_names is None else object_names
-            self._load_user_values(decode_value(data), names)
+            values, shared = decode_value(data), shared_values if shared is None else shared
+            self._load_user_values(shared | values if shared else values, names)
+
+    def _count_parameter_bytes(self, value: Any) -> int:
+        """Count the tensors that have the shape of a dense parameter."""
+        if isinstance(value, Tensor):
+            return value.nbytes if value.shape in self._dense_shapes else 0
+        items = value.values() if isinstance(value, dict) else value
+        is_container = isinstance(value, dict | list | tuple)
+        if not is_container or (not isinstance(value, dict) and value and type(value[0]) is float):
+            return 0  # A history of losses grows long.
+        return sum(map(self._count_parameter_bytes, items))
+
+    def _split_user_values(self) -> tuple[Any, dict[Any, Any]]:
+        """Separate the entries with copies of parameters if they exceed a worker's own state."""
+        values = self._get_user_values()
+        sizes = {
+            name: self._count_parameter_bytes(value)
+            for name, value in (values.items() if isinstance(values, dict) else ())
+        }
+        if sum(sizes.values()) < _MIN_SHARED_BYTES:
+            return values, {}
+        shared = {name: values[name] for name, size in sizes.items() if size}
+        return {name: value for name, value in values.items() if name not in shared}, shared
 
     @property
     def has_substitute_buffers(self) -> bool:
@@ -285,7 +340,7 @@ class LocalState:
 
     def encode_entries(self) -> dict[Any, bytes]:
         """Return the entries of `state`, except schedulers, which select no data."""
-        state, values = self._user_state, self._get_user_values()
+        state, values = self._user_state, self._split_user_values()[0]
         if isinstance(state, LRScheduler) or not isinstance(values, dict):
             return {}
         return {

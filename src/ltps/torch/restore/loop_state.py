@@ -81,6 +81,7 @@ class LoopState:
         self.counters: LoopCounters | None = None
         self.divergence = DivergenceMonitor()
         self._input_crc = local_state.input_crc = compute_input_crc(client.config)
+        local_state.emit_notice = client.events.emit
         self.variables = VariableMonitor(local_state, self._input_crc, self._has_generator, client)
         self.generation = 0
         self.next_step = 0

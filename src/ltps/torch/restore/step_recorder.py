@@ -52,7 +52,7 @@ class StepRecorder:
             if self.problem:
                 raise RecordError(self.problem)
             state = encode()
-            if (byte_count := len(state.buffers) + len(state.trainer_state)) > MAX_RECORD_BYTES:
+            if (byte_count := state.get_byte_count()) > MAX_RECORD_BYTES:
                 raise RecordError(
                     f"the script's buffers, `state` and variables take {byte_count} bytes, and a "
                     f"record holds {MAX_RECORD_BYTES}"

@@ -29,7 +29,7 @@ from ltps.worker.client import WorkerClient
 
 COMPARISON_INTERVAL = 100
 """In steps. Workers on different CPUs differ after every step, and a copy costs several steps."""
-MAX_SNAPSHOT_BYTES = 800 << 20
+MAX_SNAPSHOT_BYTES = 600 << 20
 """It travels in one reliable message, with a worker's state."""
 
 
