@@ -99,7 +99,7 @@ class RuleNetwork:
         host.endpoint.deliver_inputs(host, self.now)
         host.inputs.clear()
         runs, host.timer = host.endpoint.take_datagrams(self.now)
-        for remote, datagrams in runs:
+        for remote, datagrams, _ in runs:
             peer = remote.peer
             destination = self.hosts[peer.index]
             datagrams = self.filter_datagrams(host, destination, datagrams)

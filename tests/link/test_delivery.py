@@ -106,7 +106,7 @@ def test_any_chunk_count_symbols_of_a_group_deliver_it(chunk_count, last_size, g
     payload = create_payload((chunk_count - 1) * 1416 + last_size)
     sender.send_payload(receiver, 1, payload)
     runs = [run for step in range(3) for run in sender.endpoint.take_datagrams(step / 1000)[0]]
-    symbols = [datagram for _, run in runs for datagram in run]
+    symbols = [datagram for run in runs for datagram in run[1]]
     assert len(symbols) > 1.3 * chunk_count
     selected = generator.sample(symbols, chunk_count)
     receiver.endpoint.receive_datagrams(selected, sender.peer.address, 0.01, 0.01)

@@ -94,7 +94,7 @@ def test_datagrams_keep_their_order_if_their_source_becomes_known_between_them()
     messages = [NumberedMessage(number) for number in range(4)]
     for message in messages:
         sender.endpoint.send_unreliable(receiver.peer.peer_id, message)
-    [(_, datagrams)], _ = sender.endpoint.take_datagrams(0.0)
+    [(_, datagrams, _)], _ = sender.endpoint.take_datagrams(0.0)
     receiver.endpoint.receive_datagrams(datagrams[:2], sender.peer.address, 0.0, 0.0)
     receiver.add_peer(sender)
     receiver.endpoint.receive_datagrams(datagrams[2:], sender.peer.address, 0.0, 0.0)
@@ -199,9 +199,9 @@ def test_copies_of_a_probe_get_several_acknowledgments():
     sender, receiver = network.add_pair()
     sender.endpoint.send_message(receiver.peer.peer_id, NumberedMessage(0))
     network.run_for(0.04)
-    [(_, probes)], _ = sender.endpoint.take_datagrams(0.1)
+    [(_, probes, _)], _ = sender.endpoint.take_datagrams(0.1)
     receiver.endpoint.receive_datagrams(probes, sender.peer.address, 0.1, 0.1)
-    [(_, acknowledgments)], _ = receiver.endpoint.take_datagrams(0.1)
+    [(_, acknowledgments, _)], _ = receiver.endpoint.take_datagrams(0.1)
     assert (len(probes), len(acknowledgments)) == (32, 4)
 
 

@@ -54,7 +54,7 @@ def test_arbitrary_authentic_datagrams_never_raise(datagrams):
         deliver_datagram(local, remote, now, *fields)
         runs, timer = local.endpoint.take_datagrams(now)
         assert timer > now
-        assert all(len(item) <= 1500 - wire.IP_UDP_HEADER_SIZE for _, run in runs for item in run)
+        assert all(len(item) <= 1500 - wire.IP_UDP_HEADER_SIZE for run in runs for item in run[1])
 
 
 def test_an_undecodable_message_is_counted():

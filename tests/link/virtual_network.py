@@ -126,10 +126,11 @@ class VirtualProcess:
             timer = self.node.poll(now)
             runs, link_timer = self.endpoint.take_datagrams(now * self._clock_rate)
             timer = min(timer, link_timer / self._clock_rate)
-            for remote, datagrams in runs:
-                self._network.send_burst(
-                    self, self._network.processes[remote.address[1]], datagrams
-                )
+            for remote, datagrams, port_index in runs:
+                destination = self._network.processes[remote.address[1]]
+                if loss := self._network.get_flow_loss(self.peer, destination.peer, port_index):
+                    datagrams = [item for item in datagrams if self._network.random.random() > loss]
+                self._network.send_burst(self, destination, datagrams)
         self.wake_at(timer)
 
 
@@ -140,6 +141,7 @@ class VirtualNetwork:
         self.random = random.Random(seed)
         self.processes: list[VirtualProcess] = []
         self.sent_count = self.overflow_count = 0
+        self.get_flow_loss = lambda source, destination, port_index: 0.0
         self._idle_times: defaultdict[object, float] = defaultdict(float)
         self._host_batches: dict[Peer, tuple[float, float]] = {}
 

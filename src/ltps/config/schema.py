@@ -134,6 +134,7 @@ class TransportSection(Section):
     """An upper bound: a job uses the largest MTU that all its paths carry."""
     site_rate_mbit: float | None = Field(default=None, gt=0)
     error_correction: bool = True
+    reroute: bool = True
     host_relay: bool | None = None
     """None is true, except for the workers that the fault rules of `ltps run` select."""
 

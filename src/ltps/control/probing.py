@@ -6,6 +6,8 @@ path can stay silent for a whole failure timeout. Only more datagrams tell that 
 
 MAX_COPY_COUNT = 64
 """A run of mean length 20 outlasts the 600 probes of one timeout with probability 4e-14."""
+ROUTE_CHECK_TICK_COUNT = 2
+"""After so many ticks without an answer, the link layer looks for another route."""
 
 
 def get_probe_count(silent_tick_count: float, budget: int, path_count: int) -> int:

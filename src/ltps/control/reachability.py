@@ -3,7 +3,7 @@
 from ltps.control.clock import ActiveClock
 from ltps.control.messages import ReachabilityProbe
 from ltps.control.peer_list import PeerList
-from ltps.control.probing import get_probe_count
+from ltps.control.probing import ROUTE_CHECK_TICK_COUNT, get_probe_count
 from ltps.link.interfaces import Network, PeerId
 
 UNREACHABLE_TIMEOUT_COUNT = 2
@@ -75,7 +75,9 @@ class ReachabilityMonitor:
             > _SINGLE_PROBE_TICK_COUNT
             and not clock.has_elapsed(start, UNREACHABLE_TIMEOUT_COUNT)
         }
-        for peer_id in self._unanswered_since:
+        for peer_id, start in self._unanswered_since.items():
+            if clock.now - start > (ROUTE_CHECK_TICK_COUNT - 0.5) * clock.tick_interval_s:
+                self._network.check_route(peer_id)
             tick_count = silent_tick_counts.get(peer_id, 0) - _SINGLE_PROBE_TICK_COUNT
             for _ in range(
                 get_probe_count(tick_count, _PROBE_BUDGET, len(silent_tick_counts) or 1)

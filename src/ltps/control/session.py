@@ -11,7 +11,7 @@ from ltps.control.clock_offset import ClockOffsetEstimator
 from ltps.control.load_sampler import LoadSampler
 from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
-from ltps.control.probing import get_probe_count
+from ltps.control.probing import ROUTE_CHECK_TICK_COUNT, get_probe_count
 from ltps.control.reachability import ReachabilityMonitor
 from ltps.control.run_identity import HostRun, RunIdentity
 from ltps.exchange.assignment import EXPORTING_EXIT_CODES, ExitCode, Outcome
@@ -216,9 +216,12 @@ class SessionNode:
             probed_server_count=self._reported_server_count,
             unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
         )
-        if self._leader and self._sequence - self._reply.sequence <= _DISCOVERY_THRESHOLD:
+        unanswered_count = self._sequence - self._reply.sequence - 1
+        if self._leader:
             self._network.send_unreliable(self._leader, heartbeat)
-        else:
+            if unanswered_count >= ROUTE_CHECK_TICK_COUNT:
+                self._network.check_route(self._leader)
+        if not self._leader or unanswered_count >= _DISCOVERY_THRESHOLD:
             cluster = self._context.config.cluster
             copy_count = get_probe_count(
                 (self._clock.now - self._reply_time) / self._clock.tick_interval_s / 2 - 2,

@@ -137,6 +137,8 @@ class FailureDetector:
         for member, delay_s in overdue.items():
             # More probes would only lengthen the queue that delays a congested path.
             tick_count = 1 + 2 * (delay_s - 2 * member.round_trip_s) / self._clock.tick_interval_s
+            if budget:
+                self._network.check_route(member.peer.peer_id)
             for _ in range(get_probe_count(tick_count, budget, len(overdue))):
                 self._network.send_unreliable(member.peer.peer_id, probe)
 

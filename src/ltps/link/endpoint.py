@@ -24,6 +24,8 @@ from ltps.link.interfaces import Address, Message, Node, Peer, PeerId, Priority
 from ltps.link.message_codec import ProtocolError, decode_message, encode_message
 from ltps.link.protocol import kernels, state, wire
 from ltps.link.remote import Remote
+from ltps.link.routing.router import Router
+from ltps.link.routing.routes import RouteProbe
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import (
     PathMtuReduced,
@@ -76,6 +78,26 @@ class Endpoint:
         self._outgoing: dict[int, Payload] = {}
         self._inputs: deque[tuple[int, Any, int, Payload, ChunkCounts]] = deque()
         """The kind of a result, its `Remote`, its tag, its data and its counts."""
+        self._router = Router(self, self._table, self._remotes, events, config.transport.reroute)
+
+    def get_label(self) -> Peer | None:
+        return self.identity or self._own_label
+
+    def open_labeled_remote(
+        self, peer_id: PeerId, label: Peer | None, address: Address
+    ) -> Remote | None:
+        """Return None if the peer was removed. A known peer keeps its address and its label."""
+        remote = self._open_remote(peer_id, address)
+        if remote and label and not remote.get_label():
+            self.set_peer_label(label)
+        return remote
+
+    def open_port(self, port_index: int) -> None:
+        """Make a source port usable."""
+
+    def check_route(self, peer_id: PeerId) -> None:
+        if remote := self._remotes.get(peer_id):
+            self._router.request_round(remote)
 
     def set_identity(self, identity: Peer) -> None:
         self.identity = identity
@@ -111,6 +133,7 @@ class Endpoint:
         remote = self._remotes.get(peer_id)
         self._removed_addresses.setdefault(peer_id, remote.address if remote else None)
         if remote:
+            self._router.remove_remote(remote)
             self._close_remote(remote)
             del self._remotes[peer_id]
             self._probed_ids.discard(peer_id)
@@ -158,7 +181,8 @@ class Endpoint:
             remote = self._create_remote(wire.UNKNOWN_PEER_ID, destination)
             self._discovery_remotes[destination] = remote
         if remote:
-            kernels.queue_unreliable(self._address, remote.connection_address, data)
+            address = remote.connection_address
+            kernels.queue_unreliable(self._address, address, data, state.CURRENT_ROUTE)
 
     def send_message(
         self, peer_id: PeerId, message: Message, priority: Priority = Priority.CONTROL
@@ -270,6 +294,7 @@ class Endpoint:
             max_rtt_ms=1e3 * max((rtt for rtt in rtts if rtt < math.inf), default=0.0),
             rate_limited_s=max((item.path["limited_s"].item(0) for item in remotes), default=0.0),
             recovered_chunk_count=int(core["recovered_count"]),
+            forwarded_datagram_count=int(core["forwarded_count"]),
             unknown_source_count=int(core["unknown_count"]) + self._unknown_count,
         )
 
@@ -318,7 +343,7 @@ class Endpoint:
 
     def _select_path(self, remote: Remote) -> None:
         """A connection has a path of its own, until it is known to cross a site link."""
-        label = self.identity or self._own_label
+        label = self.get_label()
         if label and remote.peer and remote.peer.site != label.site:
             with self._table.lock_records():
                 remote.path = self._table.find_site_path(remote.peer.site)
@@ -357,6 +382,7 @@ class Endpoint:
         else:
             event_type = PeerResponsive if kind == state.PEER_RESPONSIVE else PeerUnresponsive
             self._events.emit(event_type(remote.get_name(), value / 1e3, count))
+            self._router.set_outage(remote, kind == state.PEER_UNRESPONSIVE)
 
     def _verify_remote(self, remote: Remote, address: Address) -> None:
         """A datagram from `address` was encrypted for this incarnation, so the peer is live."""
@@ -430,5 +456,8 @@ class Endpoint:
             message = decode_message(data.data)
         except ProtocolError:
             self._rejected_count += 1
+            return
+        if isinstance(message, RouteProbe):
+            self._router.handle_probe(remote, message, now)
         else:
             node.handle_message(remote.peer_id, message, now)

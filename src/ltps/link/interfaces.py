@@ -76,6 +76,9 @@ class Network(Protocol):
     def probe_path(self, peer_id: PeerId) -> None:
         """Find the MTU of the path to `peer_id` and back, once. The node is polled at the end."""
 
+    def check_route(self, peer_id: PeerId) -> None:
+        """Look for another route. Call it on every tick while `send_unreliable` gets no answer."""
+
     def count_pending_probes(self) -> int:
         """Return the number of peers for which `probe_path` has no result yet."""
 

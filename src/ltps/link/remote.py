@@ -38,8 +38,11 @@ class Remote:
     _early_messages: dict[int, Payload] = field(default_factory=dict)
 
     def get_name(self) -> str:
-        label = self.peer or self.label
+        label = self.get_label()
         return label.name if label else f"{self.address[0]}:{self.address[1]}"
+
+    def get_label(self) -> Peer | None:
+        return self.peer or self.label
 
     def take_message_tag(self, priority: Priority) -> int:
         self._send_tags[priority] += 1

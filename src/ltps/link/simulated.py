@@ -15,6 +15,8 @@ STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
 _CHARGED_SIZE = 2304
 """Of such a datagram. A real endpoint offers its senders half of its buffer."""
+Run = tuple[Remote, list[bytes], int]
+"""The next hop, UDP payloads, and the index of their source port."""
 
 
 class SimulatedEndpoint(Endpoint):
@@ -34,31 +36,33 @@ class SimulatedEndpoint(Endpoint):
         self._get_overflow_count = get_overflow_count
         self._addresses: list[Address] = []
         self._address_words: dict[Address, int] = {}
-        output = self._core["output"]
-        self._output_connections, self._output_sizes = output["connection"], output["datagram_size"]
+        self._output = self._core["output"][["connection", "datagram_size", "port_index"]]
         self._output_count = self._table.records["output_count"]
 
-    def take_datagrams(self, now: float) -> tuple[list[tuple[Remote, list[bytes]]], float]:
-        """Return the UDP payloads to send, in runs for one peer, and the time of the next call."""
-        runs: list[tuple[Remote, list[bytes]]] = []
+    def take_datagrams(self, now: float) -> tuple[list[Run], float]:
+        """Return the UDP payloads to send, and the time of the next call."""
+        runs: list[Run] = []
+        self._router.poll(now)
         timer, output = now, self._table.output_buffer.data
         while timer <= now:
             timer, offset = kernels.produce_datagrams(self._address, now), 0
             count = self._output_count.item()
-            addresses, sizes = self._output_connections[:count], self._output_sizes[:count]
-            for address, size in zip(addresses.tolist(), sizes.tolist(), strict=True):
+            for address, size, port_index in self._output[:count].tolist():
                 remote = self._remotes_by_connection[address]
-                if not runs or runs[-1][0] is not remote:
-                    runs.append((remote, []))
+                if not runs or runs[-1][0] is not remote or runs[-1][2] != port_index:
+                    runs.append((remote, [], port_index))
                 runs[-1][1].append(bytes(output[offset : offset + size]))
                 offset += size
         self._collect_results()
-        return runs, now if self._inputs else timer
+        return runs, now if self._inputs else min(timer, self._router.timer)
 
     def receive_datagrams(
         self, datagrams: list[bytes], source: Address, arrival_time: float, now: float
     ) -> None:
-        data, sizes = np.frombuffer(b"".join(datagrams), np.uint8), list(map(len, datagrams))
+        data, sizes = (
+            np.frombuffer(bytearray().join(datagrams), np.uint8),
+            list(map(len, datagrams)),
+        )
         arguments = np.array(sizes, np.int64), self._encode_address(source), arrival_time, now
         kernels.consume_datagrams(self._address, data, *arguments)
 

@@ -1,8 +1,12 @@
 """Events of the datagram layer."""
 
+from typing import Literal
+
 import msgspec
 
 from ltps.logs.base import Event
+
+RouteReason = Literal["unreachable", "loss", "recovered"]
 
 
 class TransportCounters(Event, tag="transport_counters"):
@@ -33,6 +37,8 @@ class TransportCounters(Event, tag="transport_counters"):
     """Datagrams of the bucket exchange from a process that is not, or is no longer, a peer."""
     send_error_count: int = 0
     """Packets of the bucket exchange that the kernel refused, or whose host did not resolve."""
+    forwarded_datagram_count: int = 0
+    """Of other processes, which use this server as a detour."""
 
 
 class ProcessStalled(Event, tag="process_stalled"):
@@ -66,3 +72,17 @@ class PathMtuReduced(Event, tag="path_mtu_reduced"):
 
     peer: str
     mtu: int
+
+
+class RouteChanged(Event, tag="route_changed"):
+    """From now on, this process's datagrams for `peer` take another route."""
+
+    peer: str
+    forwarder: str | None
+    """The server that forwards them, or None for the direct path."""
+    port_index: int
+    """Of the source port. 0 is the port at which the process receives."""
+    reason: RouteReason
+    loss_fraction: float = 0.0
+    neighbor_loss_fraction: float = 0.0
+    """For "loss": of the datagrams for `peer` on the previous route, and of those for others."""

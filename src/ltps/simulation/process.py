@@ -232,7 +232,7 @@ class SimulatedProcess:
         timer = math.inf if self.outcome else self.host_network.poll(now)
         runs, link_timer = self.endpoint.take_datagrams(now)
         timer = min(timer, self._exit_time, link_timer)
-        for remote, datagrams in runs:
+        for remote, datagrams, _ in runs:
             output = Burst(remote.peer_id, remote.address, datagrams)
             self._environment.network.send_burst(self._socket, output)
         if self.outcome and (now >= self._exit_time or not self.endpoint.has_undelivered_data()):

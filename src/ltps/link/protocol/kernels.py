@@ -34,19 +34,12 @@ def queue_payload(
     _unlock_and_wake(core)
 
 
-@compile_kernel(0, 0, _BYTES)
-def queue_unreliable(core_address: int, address: int, data: Bytes) -> None:
-    core, connection = view_core(core_address), view_connection(address)
-    block = state.allocate_record(16 + len(data))
-    state.view_words(block, 2)[1] = len(data)
-    memmove(block + 16, get_pointer(data), len(data))
+@compile_kernel(0, 0, _BYTES, 0)
+def queue_unreliable(core_address: int, address: int, data: Bytes, port_index: int) -> None:
+    """Unless `port_index` is `CURRENT_ROUTE`, the datagram goes directly from that port."""
+    core = view_core(core_address)
     state.lock_core(core)
-    if connection.first_unreliable:
-        state.view_words(connection.last_unreliable, 1)[0] = block
-    else:
-        connection.first_unreliable = block
-    connection.last_unreliable = block
-    state.activate_connection(core, connection)
+    state.queue_block(core, view_connection(address), get_pointer(data), len(data), port_index)
     _unlock_and_wake(core)
 
 

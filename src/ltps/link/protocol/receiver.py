@@ -23,6 +23,7 @@ _ACK_DELAY_S = 0.002
 _SENDER_EPOCH_S = 2.0
 _REORDER_DECAY = 1 - 1 / 256
 """Per payload."""
+_MAX_FORWARDING_QUEUE_SIZE = 2**21
 
 
 @state.array_view
@@ -258,6 +259,20 @@ def _accept_datagram(
 
 
 @jitable
+def _forward_datagram(core: Core, label: int, data: int, size: int) -> bool:
+    """Return False unless `label` was given to the process at `core.source_address`."""
+    entry = state.view_words(core.label_table + 16 * label, 2)
+    if not entry[0] or state.view_connection(entry[0]).socket_address != core.source_address:
+        return False
+    source, destination = state.view_connection(entry[0]), state.view_connection(entry[1])
+    if destination.unreliable_size < _MAX_FORWARDING_QUEUE_SIZE:
+        wire.replace_source_word(state.view_words(data, 1), source.source_word)
+        state.queue_block(core, destination, data, size, state.FORWARDED)
+        core.forwarded_count += 1
+    return True
+
+
+@jitable
 def receive_datagram(core: Core, data: int, size: int, arrival_time: float, now: float) -> None:
     """Handle the `size` untrusted bytes at `data`, which came from `core.source_address`."""
     if size % 8 or not 0 <= size - wire.DATAGRAM_OVERHEAD <= wire.MAX_CHUNK_SIZE:
@@ -265,6 +280,8 @@ def receive_datagram(core: Core, data: int, size: int, arrival_time: float, now:
         return
     header, is_known = state.view_words(data, 3), False
     source_word, kind = header[0] & wire.SOURCE_MASK, wire.get_kind(header[2])
+    if source_word < core.label_count and _forward_datagram(core, source_word, data, size):
+        return
     address = 0 if kind == wire.DISCOVERY else core.buckets[source_word % state.BUCKET_COUNT]
     while address:
         connection = state.view_connection(address)

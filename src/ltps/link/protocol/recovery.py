@@ -238,7 +238,7 @@ def handle_ack(
         send_time = math.inf
     if is_symbol:
         send_time = view_packet(address).send_time
-    if highest > connection.highest_acked and send_time <= arrival_time:
+    if highest > connection.highest_acked and connection.route_time <= send_time <= arrival_time:
         rtt, hold_s = arrival_time - send_time, (word & wire.MAX_HOLD_US) * 1e-6
         transit = (body[wire.ARRIVAL_WORD] & ~wire.MEAN_CODE_MASK) * 1e-9 - send_time
         has_path = is_symbol and _is_own_path(connection, view_packet(address).path)

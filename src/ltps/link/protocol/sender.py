@@ -43,20 +43,27 @@ def _has_room(core: Core) -> bool:
 
 
 @jitable
+def _reserve_datagram(core: Core, connection: Connection, size: int) -> Datagram:
+    datagram = core.output[core.output_count]
+    datagram.data, datagram.datagram_size = core.output_buffer + core.output_size, size
+    datagram.connection, datagram.port_index = connection.address, state.CURRENT_ROUTE
+    datagram.is_continuation = False
+    core.output_count += 1
+    core.output_size += size
+    core.sent_count += 1
+    connection.sent_size += size + wire.IP_UDP_HEADER_SIZE
+    return datagram
+
+
+@jitable
 def _add_datagram(
     core: Core, connection: Connection, number: int, tag: int, descriptor: int, body_size: int
 ) -> Datagram:
     """The caller fills the body, or points `body` to it, and then encrypts the datagram."""
-    datagram, size = core.output[core.output_count], body_size + wire.DATAGRAM_OVERHEAD
-    datagram.data = core.output_buffer + core.output_size
-    datagram.connection, datagram.number, datagram.datagram_size = connection.address, number, size
-    datagram.body, datagram.is_continuation = datagram.data + HEADER_SIZE, False
+    datagram = _reserve_datagram(core, connection, body_size + wire.DATAGRAM_OVERHEAD)
+    datagram.number, datagram.body = number, datagram.data + HEADER_SIZE
     header = state.view_words(datagram.data, 3)
     header[0], header[1], header[2] = core.source_words[0] | number << 32, tag, descriptor
-    core.output_count += 1
-    core.output_size += size
-    core.sent_count += 1
-    connection.sent_size += body_size + wire.PACKET_OVERHEAD
     return datagram
 
 
@@ -133,15 +140,23 @@ def _send_mtu_probe(core: Core, connection: Connection, now: float) -> None:
 @jitable
 def remove_unreliable(connection: Connection) -> None:
     address = connection.first_unreliable
-    connection.first_unreliable = state.view_words(address, 1)[0]
+    connection.first_unreliable = state.view_words(address, 2)[0]
+    connection.unreliable_size -= state.view_words(address, 2)[1]
     state.free(address)
 
 
 @jitable
-def _send_unreliable(core: Core, connection: Connection) -> None:
-    address, size = connection.first_unreliable, state.view_words(connection.first_unreliable, 2)[1]
-    kind = wire.DISCOVERY if connection.is_discovery else wire.UNRELIABLE
-    _send_control(core, connection, kind, size, address + 16, size)
+def _send_unreliable(core: Core, connection: Connection, now: float) -> None:
+    block = state.view_words(connection.first_unreliable, 3)
+    data, size = connection.first_unreliable + state.BLOCK_HEADER_SIZE, block[1]
+    if block[2] == state.FORWARDED:
+        datagram = _reserve_datagram(core, connection, size)
+        datagram.is_continuation, datagram.port_index = now >= connection.segmentation_time, 0
+        memmove(datagram.data, data, size)
+    else:
+        kind = wire.DISCOVERY if connection.is_discovery else wire.UNRELIABLE
+        _send_control(core, connection, kind, size, data, size)
+        core.output[core.output_count - 1].port_index = block[2]
     remove_unreliable(connection)
 
 
@@ -349,14 +364,13 @@ def _has_work(connection: Connection) -> bool:
 
 
 @jitable
-def fill_output(core: Core, now: float) -> float:
-    """Replace the output with what is due. Return the next timer, or `now` if it is full."""
+def _add_due_datagrams(core: Core, now: float) -> float:
     core.output_count = core.output_size = previous = 0
     address = core.first_active
     while address and _has_room(core):
         connection = view_connection(address)
         while connection.first_unreliable and _has_room(core):
-            _send_unreliable(core, connection)
+            _send_unreliable(core, connection, now)
         if now >= connection.ack_time:
             for _ in range(min(max(connection.unacked_probe_count, 1), state.ACK_REDUNDANCY)):
                 _send_ack(core, connection, now)
@@ -378,3 +392,23 @@ def fill_output(core: Core, now: float) -> float:
             return timer
         _send_quantum(core, view_connection(address), lane, now)
     return now
+
+
+@jitable
+def _apply_route(datagram: Datagram) -> None:
+    """A forwarder restores the source word, so the tag stays valid and the size is unchanged."""
+    connection = view_connection(datagram.connection)
+    datagram.port_index = connection.port_index
+    if connection.forwarder:
+        datagram.connection = connection.forwarder
+        wire.replace_source_word(state.view_words(datagram.data, 1), connection.label)
+
+
+@jitable
+def fill_output(core: Core, now: float) -> float:
+    """Replace the output with what is due. Return the next timer, or `now` if it is full."""
+    timer = _add_due_datagrams(core, now)
+    for index in range(core.output_count):
+        if core.output[index].port_index == state.CURRENT_ROUTE:
+            _apply_route(core.output[index])
+    return timer

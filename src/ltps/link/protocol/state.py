@@ -15,7 +15,7 @@ from ltps.link.compilation import JIT_OPTIONS, Bytes, F, Floats, Record, Words, 
 from ltps.link.flows import PRIORITY_COUNT
 from ltps.link.protocol.erasure_code import Interpolator, SymbolSet
 from ltps.link.protocol.wire import BASE_MTU, MAX_CHUNK_SIZE, SLOT_COUNT
-from ltps.tensors.memory import bind_symbol, get_pointer, libc
+from ltps.tensors.memory import bind_symbol, get_pointer, libc, memmove
 
 HISTORY_WORD_COUNT = 64
 ACK_REDUNDANCY = 4
@@ -26,6 +26,7 @@ BUCKET_COUNT = 256
 MAX_OUTPUT_COUNT = 256
 OUTPUT_BUFFER_SIZE = 3 * 2**16
 MAX_TAKEN_COUNT = 256
+BLOCK_HEADER_SIZE = 24
 RESULT_SIZE = 7
 """Words: the kind, the connection, a tag, a buffer, its size, a chunk count and a lost count.
 
@@ -43,6 +44,8 @@ MAIN_LANE, BULK_LANE, LANE_COUNT = range(3)
 """Each lane of a connection has its own queue, window and `Path`."""
 BULK_RANK = FIRST_PAYLOAD_RANK + PRIORITY_COUNT + PARITY_RANK_OFFSET
 FREE, RECEIVING, COMPLETE = range(3)
+CURRENT_ROUTE, FORWARDED = -1, -2
+"""In place of a port index. A forwarded datagram is already encrypted."""
 ABSENT, RECEIVED = range(2)
 """The state of an incoming chunk. A higher one is the point of the parity that it holds."""
 
@@ -264,6 +267,14 @@ class Connection(Record):
     source_word: int
     socket_address: int
     fault_path: int
+    forwarder: int
+    """The connection to the server that forwards this one's datagrams, or 0."""
+    label: int
+    """It replaces the source word on the way to `forwarder`."""
+    port_index: int
+    """Of the source port. 0 is the port that receives."""
+    route_time: float = -math.inf
+    """When those three last changed. The delays of earlier packets are those of another route."""
     path: int
     send_key: Annotated[Words, int, 2]
     receive_key: Annotated[Words, int, 2]
@@ -280,7 +291,8 @@ class Connection(Record):
 
     first_unreliable: int
     last_unreliable: int
-    """A list of blocks, each with the address of the next, a size, and a message."""
+    """A list of blocks, each with the address of the next, a size, a port index, and the data."""
+    unreliable_size: int
     payload_count: int
     """Of unfinished payloads, without messages."""
     lanes: Annotated[np.ndarray, Lane, LANE_COUNT]
@@ -362,6 +374,7 @@ class Datagram(Record):
     number: int
     is_continuation: bool
     """It may join the previous datagram's GSO packet."""
+    port_index: int
 
 
 class Core(Record):
@@ -393,6 +406,7 @@ class Core(Record):
     unknown_count: int
     duplicate_count: int
     recovered_count: int
+    forwarded_count: int
     sent_chunk_count: int
     repaired_chunk_count: int
     incoming_rates: Annotated[np.ndarray, RateMean, LANE_COUNT]
@@ -405,6 +419,9 @@ class Core(Record):
     nonce: Annotated[Words, int, 2]
     buckets: Annotated[Words, int, BUCKET_COUNT]
     """Chains of connections, by `source_word`."""
+    label_table: int
+    """By label, the connection that may use it and the one that gets its datagrams, or zeros."""
+    label_count: int
     output_buffer: int
     output_size: int
     output_count: int
@@ -552,3 +569,18 @@ def activate_connection(core: Core, connection: Connection) -> None:
     if not connection.is_active:
         connection.is_active, connection.next_active = True, core.first_active
         core.first_active = connection.address
+
+
+@jitable
+def queue_block(core: Core, connection: Connection, data: int, size: int, port_index: int) -> None:
+    """Append a copy of `data` to the list of `first_unreliable`."""
+    address = allocate_record(BLOCK_HEADER_SIZE + size)
+    view_words(address, 3)[1], view_words(address, 3)[2] = size, port_index
+    memmove(address + BLOCK_HEADER_SIZE, data, size)
+    if connection.first_unreliable:
+        view_words(connection.last_unreliable, 1)[0] = address
+    else:
+        connection.first_unreliable = address
+    connection.last_unreliable = address
+    connection.unreliable_size += size
+    activate_connection(core, connection)

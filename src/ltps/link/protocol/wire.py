@@ -6,7 +6,7 @@ A datagram has a header of three little-endian words, a body of whole words, and
 import hashlib
 import struct
 
-from ltps.link.compilation import jitable
+from ltps.link.compilation import Words, jitable
 from ltps.link.interfaces import PeerId
 from ltps.link.protocol.erasure_code import MAX_GROUP_SIZE
 
@@ -23,6 +23,8 @@ MAX_PAYLOAD_SIZE = 10**9
 MAX_GSO_SIZE, MAX_GSO_SEGMENT_COUNT = 65507, 64
 GROUP_SIZE = MAX_GROUP_SIZE
 SLOT_COUNT = 256
+PORT_COUNT = 5
+"""The source ports of a process."""
 UNKNOWN_PEER_ID = bytes(16)
 """The destination in the key of a discovery datagram."""
 
@@ -64,6 +66,11 @@ def split_peer_id(peer_id: PeerId) -> tuple[int, int, int]:
 @jitable
 def get_kind(descriptor: int) -> int:
     return descriptor >> SLOT_SHIFT & 0xFF if descriptor & CONTROL_FLAG else SYMBOL
+
+
+@jitable
+def replace_source_word(header: Words, word: int) -> None:
+    header[0] = header[0] & ~SOURCE_MASK | word
 
 
 @jitable

@@ -12,6 +12,7 @@ from ltps.link.transport.fault_kernel import MAX_DELIVERY_COUNT, FaultArrays
 
 class DelayedDatagram(Record):
     address: int
+    port_index: int
     datagram_size: int
     release_time: float
     may_use_gso: bool

@@ -31,7 +31,10 @@ _COALESCING_S = 0.0002
 
 
 class SocketState(Record):
-    descriptor: int
+    descriptors: Annotated[Words, int, wire.PORT_COUNT]
+    """By port index. Only the first socket receives."""
+    port_index: int
+    """Of the queued messages."""
     wakeup_descriptor: int
     loop_descriptor: int = NO_DESCRIPTOR
     """While a thread runs the kernel, the eventfd that tells the event loop of results."""
@@ -67,7 +70,8 @@ def _flush_messages(io: SocketState) -> None:
     start = 0
     while start < io.message_count:
         headers = io.output_headers + 64 * start
-        result = native.sendmmsg(io.descriptor, headers, io.message_count - start, 0)
+        descriptor = io.descriptors[io.port_index]
+        result = native.sendmmsg(descriptor, headers, io.message_count - start, 0)
         error_number = native.read_errno() if result <= 0 else 0
         if error_number not in (0, errno.EINTR):
             count = _view_header(headers, 0)[abi.IOVEC_COUNT]
@@ -80,10 +84,13 @@ def _flush_messages(io: SocketState) -> None:
 
 
 @jitable
-def _queue_datagram(io: SocketState, address: int, data: int, size: int, can_join: bool) -> None:
+def _queue_datagram(
+    io: SocketState, port_index: int, address: int, data: int, size: int, can_join: bool
+) -> None:
     """`data` must stay valid until `_flush_messages`."""
-    if io.iovec_count == MAX_OUTPUT_COUNT:
+    if io.iovec_count == MAX_OUTPUT_COUNT or port_index != io.port_index:
         _flush_messages(io)
+        io.port_index = port_index
     io.iovecs[2 * io.iovec_count], io.iovecs[2 * io.iovec_count + 1] = data, size
     io.iovec_count += 1
     if can_join and io.uses_gso and size == io.segment_size:
@@ -117,10 +124,11 @@ def _queue_output(
         for copy in range(plan_datagram(faults, connection.fault_path, size, now)):
             delivery = faults.deliveries[copy]
             if not delivery.delay and not delivery.is_corrupt:
-                _queue_datagram(io, address, datagram.data, size, True)
+                _queue_datagram(io, datagram.port_index, address, datagram.data, size, True)
                 continue
             row = delay_queue.push_row(delayed, delivery.release_time if delivery.delay else now)
             delayed.datagrams[row].address, delayed.datagrams[row].datagram_size = address, size
+            delayed.datagrams[row].port_index = datagram.port_index
             delayed.datagrams[row].may_use_gso = now >= connection.segmentation_time
             memmove(get_pointer(delayed.rows[row]), datagram.data, size)
             if delivery.is_corrupt:
@@ -129,7 +137,9 @@ def _queue_output(
     while delay_queue.get_release_time(delayed) <= now:
         row = delay_queue.pop_row(delayed)
         item, data = delayed.datagrams[row], get_pointer(delayed.rows[row])
-        _queue_datagram(io, item.address, data, item.datagram_size, item.may_use_gso)
+        _queue_datagram(
+            io, item.port_index, item.address, data, item.datagram_size, item.may_use_gso
+        )
 
 
 @jitable
@@ -139,7 +149,7 @@ def _read_input(core: Core, io: SocketState) -> bool:
         _view_header(io.input_headers, index)[abi.CONTROL_SIZE] = 8 * abi.CONTROL_WORD_COUNT
     start_time = native.read_time()
     count = native.recvmmsg(
-        io.descriptor, io.input_headers, INPUT_MESSAGE_COUNT, abi.MSG_DONTWAIT, 0
+        io.descriptors[0], io.input_headers, INPUT_MESSAGE_COUNT, abi.MSG_DONTWAIT, 0
     )
     real_ns, now = native.read_clock_ns(native.CLOCK_REALTIME), native.read_time()
     state.lock_core(core)
@@ -190,7 +200,7 @@ def run_socket(
     while delay_queue.has_room_for_batch(delayed, faults):
         is_coalescing = (core.has_partial_input or is_crowded) and wait_end > now
         timeout = min(wait_end - now, _COALESCING_S if is_coalescing else _MAX_WAIT_S)
-        descriptor = NO_DESCRIPTOR if is_coalescing else io.descriptor
+        descriptor = NO_DESCRIPTOR if is_coalescing else io.descriptors[0]
         is_readable, is_woken = _wait_for_input(io, descriptor, timeout)
         if timeout > 0 and not is_threaded:
             io.idle_s += native.read_time() - now

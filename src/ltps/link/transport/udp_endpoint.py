@@ -68,6 +68,18 @@ def _configure_socket(udp_socket: socket.socket, buffer_size: int) -> bool:
     return _try_option(udp_socket, abi.SOL_UDP, abi.UDP_SEGMENT, 0)
 
 
+def _open_socket(address: Address, buffer_size: int) -> tuple[socket.socket, bool]:
+    """Return the socket, and whether it supports GSO."""
+    udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    try:
+        uses_gso = _configure_socket(udp_socket, buffer_size)
+        udp_socket.bind(address)
+    except OSError:
+        udp_socket.close()
+        raise
+    return udp_socket, uses_gso
+
+
 class UdpEndpoint(Endpoint):
     def __init__(
         self,
@@ -79,13 +91,8 @@ class UdpEndpoint(Endpoint):
         buffer_size: int,
     ) -> None:
         verify_cipher()
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        try:
-            uses_gso = _configure_socket(self._socket, buffer_size)
-            self._socket.bind(bind_address)
-        except OSError:
-            self._socket.close()
-            raise
+        self._socket, uses_gso = _open_socket(bind_address, buffer_size)
+        self._buffer_size = buffer_size
         self.address: Address = self._socket.getsockname()
         mtu = min([config.transport.mtu, *_list_interface_mtus(self.address[0])])
         # The kernel charges a datagram up to about twice its size.
@@ -111,7 +118,9 @@ class UdpEndpoint(Endpoint):
         records = socket_kernel.SocketState.create_array(1)
         self._io, self._io_address = records[0], records.ctypes.data
         self._idle_s, self._start_time = records["idle_s"], time.monotonic()
-        self._io.descriptor, self._io.uses_gso = self._socket.fileno(), uses_gso
+        self._io.descriptors[:], self._io.uses_gso = self._socket.fileno(), uses_gso
+        self._source_sockets: dict[int, socket.socket] = {0: self._socket}
+        """By port index."""
         self._io.wakeup_descriptor = self.wakeup.descriptor
         self._io.input_headers = self._input.headers.ctypes.data
         self._io.output_headers = self._output.headers.ctypes.data
@@ -135,6 +144,7 @@ class UdpEndpoint(Endpoint):
 
     def exchange_datagrams(self, node: Node, timer: float) -> float:
         """Send, wait for input until `timer`, and pass it to `node`. Return when the wait ended."""
+        timer = min(timer, self._router.poll(time.monotonic()))
         if self._revisions != (revisions := (self._revision, self._faults.revision)):
             self._apply_fault_rules()
             self._revisions = revisions
@@ -161,7 +171,16 @@ class UdpEndpoint(Endpoint):
     def close(self) -> None:
         self.stop_thread()
         super().close()
-        self._socket.close()
+        for udp_socket in self._source_sockets.values():
+            udp_socket.close()
+
+    def open_port(self, port_index: int) -> None:
+        """If the host has no free port or descriptor, `port_index` stands for the first port."""
+        if port_index not in self._source_sockets:
+            with contextlib.suppress(OSError):
+                udp_socket, _ = _open_socket((self.address[0], 0), self._buffer_size)
+                self._source_sockets[port_index] = udp_socket
+                self._io.descriptors[port_index] = udp_socket.fileno()
 
     def _run_socket(self, timer: float) -> float:
         while True:
@@ -184,9 +203,9 @@ class UdpEndpoint(Endpoint):
 
     def _set_fault_paths(self) -> None:
         """A discovery connection has the label of the coordinator that answered at its address."""
-        source, coordinators = self.identity or self._own_label, {}
+        source, coordinators = self.get_label(), {}
         for remote in self._remotes.values():
-            label = remote.peer or remote.label
+            label = remote.get_label()
             remote.connection["fault_path"] = self._faults.find_path(source, label)
             if label and label.role == "coordinator":
                 coordinators[remote.connection["socket_address"]] = label

@@ -1,0 +1,1 @@
+"""Avoids dead and lossy paths through another source port or a server that forwards."""

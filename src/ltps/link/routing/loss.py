@@ -1,0 +1,107 @@
+"""Finds a flow that loses much more than its neighbors, and compares the loss of its routes."""
+
+import math
+import statistics
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from ltps.link.remote import Remote
+from ltps.link.routing.routes import Route
+
+_MIN_WINDOW_COUNT = 200
+"""Of resolved datagrams."""
+_LOSS_FACTOR, _LOSS_MARGIN = 1.5, 0.06
+PROBE_INTERVAL_S, PROBE_COUNT = 0.02, 8
+"""A comparison sends so many probes on each route in each round."""
+_MIN_ROUND_COUNT, _MAX_ROUND_COUNT, _PENDING_ROUND_COUNT = 20, 80, 12
+_MIN_Z_SCORE, _MIN_GAIN, _RETURN_MARGIN = 4.0, 0.05, 0.02
+
+
+class LossyFlow(NamedTuple):
+    remote: Remote
+    loss_fraction: float
+    neighbor_loss_fraction: float
+
+
+@dataclass(slots=True)
+class _Window:
+    total: int = 0
+    lost_count: int = 0
+    """The connection's counts at the start of the window."""
+    fractions: tuple[float, ...] = ()
+    """Of the last two windows."""
+
+
+class LossMonitor:
+    def __init__(self) -> None:
+        self._windows: dict[Remote, _Window] = {}
+
+    def restart_window(self, remote: Remote) -> None:
+        self._windows[remote] = _Window(*_read_counts(remote))
+
+    def remove_remote(self, remote: Remote) -> None:
+        self._windows.pop(remote, None)
+
+    def list_lossy_flows(self, remotes: Iterable[Remote]) -> list[LossyFlow]:
+        """Return, worst first, those whose last two windows stand out. One has just ended."""
+        updated = []
+        for remote in remotes:
+            total, lost_count = _read_counts(remote)
+            window = self._windows.get(remote) or _Window()
+            if (count := total - window.total) >= _MIN_WINDOW_COUNT:
+                fractions = *window.fractions[-1:], (lost_count - window.lost_count) / count
+                self._windows[remote] = _Window(total, lost_count, fractions)
+                updated += [(remote, fractions)] if len(fractions) == 2 else []
+        latest = [window.fractions[-1] for window in self._windows.values() if window.fractions]
+        reference = max(statistics.median_low(latest or [0.0]), 0.0)
+        flows = [
+            LossyFlow(remote, statistics.fmean(fractions), reference)
+            for remote, fractions in updated
+            if min(fractions) > _LOSS_FACTOR * reference + _LOSS_MARGIN
+        ]
+        return sorted(flows, key=lambda flow: -flow.loss_fraction)
+
+
+def _read_counts(remote: Remote) -> tuple[int, int]:
+    lost_count = int(remote.connection["lost_count"])
+    return int(remote.connection["acked_count"]) + lost_count, lost_count
+
+
+@dataclass(slots=True)
+class Comparison:
+    """Probes `routes` at the same time, so that a burst of loss or a pause affects them alike."""
+
+    flow: LossyFlow
+    routes: list[Route]
+    """The current one is the first."""
+    is_return: bool
+    """The only other route is the direct one, which wins unless it is worse."""
+    first_serial: int
+    round_time: float
+    round_count: int = 0
+    recent_answers: Counter[tuple[Route, int]] = field(default_factory=Counter)
+    """By route and serial."""
+    answer_counts: Counter[Route] = field(default_factory=Counter)
+    """Of the rounds whose answers are no longer awaited, so that delay does not count as loss."""
+
+    def finish_round(self) -> Route | None:
+        """Return the route to use, once that is decided."""
+        settled_count = self.round_count - _PENDING_ROUND_COUNT
+        serial = self.first_serial + settled_count - 1
+        for route in self.routes:
+            self.answer_counts[route] += self.recent_answers.pop((route, serial), 0)
+        if settled_count < _MIN_ROUND_COUNT:
+            return None
+        count, is_last = settled_count * PROBE_COUNT, settled_count == _MAX_ROUND_COUNT
+        shares = {route: self.answer_counts[route] / count for route in self.routes}
+        current, best_share = self.routes[0], max(shares.values())
+        for route in self.routes[1:]:
+            gain, mean = shares[route] - shares[current], (shares[route] + shares[current]) / 2
+            margin = max(_MIN_Z_SCORE * math.sqrt(2 * mean * (1 - mean) / count), _MIN_GAIN)
+            if gain > margin and shares[route] > best_share - margin:
+                return route
+            if self.is_return and is_last and gain > -_RETURN_MARGIN and shares[route]:
+                return route
+        return current if is_last else None
