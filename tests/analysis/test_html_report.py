@@ -127,7 +127,8 @@ def test_first_screen_tells_a_rollbacks_pause_from_its_recomputation(browser, tm
 )
 def test_bad_link_has_a_time_and_one_loss_figure(browser, tmp_path, expired_count, title, effect):
     rules = [FaultRule(source="site:a", destination="server:2", drop=0.3)]
-    records = simulate_job({"job.step_count": 80, "sync.step_deadline_ms": None}, rules=rules)
+    settings = {"job.step_count": 80, "sync.step_deadline_ms": None, "transport.reroute": False}
+    records = simulate_job(settings, rules=rules)
     discard = GradientDiscarded(1, 2, 0, "expired", expired_count, {}, is_in_account=False)
     replaced = ("transport_counters", "server:2")
     next(r for r in records if (r["event"], r["node"]) == replaced).update(to_builtins(discard))

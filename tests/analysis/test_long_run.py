@@ -19,6 +19,7 @@ SETTINGS = {
     "cluster.failure_timeout_s": 15,
     "checkpoint.interval_s": 3,
     "transport.encoding": "fp32",
+    "transport.reroute": False,
     "logs.max_process_mb": 0.1,
 }
 FAULTS = [{"source": "site:c", "destination": "site:a", "drop": 0.1}]

@@ -15,6 +15,7 @@ SETTINGS = {
     "sync.loss_limit": LOSS_LIMIT,
     "transport.host_relay": False,  # Each worker is a sender on the lossy links.
 }
+NO_DETOURS = {"transport.reroute": False}
 
 with_and_without_aggregation = pytest.mark.parametrize("aggregation", [True, False])
 
@@ -67,7 +68,7 @@ def test_link_that_drops_15_percent_of_a_shards_traffic(jobs, aggregation):
 @with_and_without_aggregation
 def test_link_that_drops_27_percent_from_one_site(jobs, aggregation):
     faults = [{"source": "site:a", "destination": "server:2", "drop": 0.27}]
-    job, report = run_job(jobs, aggregation, faults, {"job.step_count": 150})
+    job, report = run_job(jobs, aggregation, faults, {"job.step_count": 150} | NO_DETOURS)
     assert report["shards"][2]["missing_fraction"] < LOSS_LIMIT
     assert get_delayed_links(job) == {("a", 2)}
     assert get_degraded_links(job) == {("site:a", "server:2", 2)}
@@ -94,7 +95,8 @@ def test_uniform_10_percent_loss_names_nobody(jobs, aggregation):
     ],
 )
 def test_loss_below_the_limit_is_named(jobs, aggregation, rule, expected_subject):
-    job, report = run_job(jobs, aggregation, [rule | {"drop": 0.08}], {"job.step_count": 200})
+    settings = {"job.step_count": 200} | (NO_DETOURS if "destination" in rule else {})
+    job, report = run_job(jobs, aggregation, [rule | {"drop": 0.08}], settings)
     assert report["degraded_links"] == []
     assert get_findings(report) == [(expected_subject, "network_loss")]
     final_summary = job.read_output().partition("Finished 200 steps")[2]

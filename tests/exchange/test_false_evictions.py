@@ -15,6 +15,7 @@ SETTINGS = {
     "data.scope": "global",
     "sync.loss_limit": 0.6,
     "transport.host_relay": True,
+    "transport.reroute": False,
 }
 CUT_OFF_RULES = [FaultRule(source="coordinator", destination="worker:1", drop=1)]
 

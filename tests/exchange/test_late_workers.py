@@ -118,7 +118,7 @@ def test_paused_process_loses_no_batch(topology, target, delay_s, staleness_boun
 
 def test_delayed_link_to_one_shard_loses_no_batch():
     rules = [FaultRule(source="worker:3", destination="server:1", delay_ms=900)]
-    settings = {"job.step_count": 16, "cluster.failure_timeout_s": 5.0}
+    settings = {"job.step_count": 16, "cluster.failure_timeout_s": 5.0, "transport.reroute": False}
     result = run_job(TOPOLOGIES["direct"] | settings, rules)
     assert result.counts["trained_batches"] == 16 * WORKER_COUNT
     assert result.counts["counted_cells"] == result.counts["pushed_cells"]

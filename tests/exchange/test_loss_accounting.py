@@ -74,6 +74,7 @@ def test_batches_that_a_delayed_link_keeps_from_a_shard_are_counted(jobs):
         "sync.loss_limit": 0.3,
         "sync.step_deadline_ms": 400,
         "transport.host_relay": False,
+        "transport.reroute": False,
     }
     rule = {"source": "worker:3", "destination": "server:1", "delay_ms": 2000}
     job_file = write_job(jobs, create_counting_script(60), settings)
@@ -194,7 +195,7 @@ def test_last_batch_of_a_killed_worker_is_applied_whole_or_counted(jobs):
             (DIRECTORY / "killed").touch()
             threading.Timer(0.4, os.kill, (os.getpid(), 9)).start()
     """ + create_counting_script(4, "(partition, step) == (1, 1) and kill_soon()")
-    settings = {"job.step_count": 4, "transport.host_relay": False}
+    settings = {"job.step_count": 4, "transport.host_relay": False, "transport.reroute": False}
     faults = [{"source": "worker:1", "destination": "server:1", "delay_ms": 800}]
     job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
     assert count_reported_batches(job) == count_missing_batches(job)

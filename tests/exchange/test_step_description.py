@@ -183,7 +183,7 @@ def test_moved_shard_keeps_its_part_of_the_norm(jobs):
         {"source": "server:0", "destination": "server:1", "delay_ms": 300},
     ]
     settings = EXACT_MODE | {"cluster.worker_count": 2, "cluster.server_count": 3}
-    settings["cluster.failure_timeout_s"] = 5
+    settings |= {"cluster.failure_timeout_s": 5, "transport.reroute": False}
     job = start_job(jobs, CLIPPED_DEFINITIONS, settings, faults)
     job.wait_for_step(1)
     run_ltps("drain", job.output_directory, "server:0", expected_exit_code=None)

@@ -1,5 +1,6 @@
 """Event loops on loopback sockets, each in its own thread."""
 
+import contextlib
 import os
 import socket
 import threading
@@ -277,3 +278,25 @@ def test_stop_sends_queued_messages_and_logs_counters(create_host):
     sender.thread.join()
     wait_until(lambda: receiver.node.messages)
     assert isinstance(sender.node.events[-1], TransportCounters)
+
+
+def test_flow_that_is_dropped_by_its_source_port_continues_from_another(create_host, plain_socket):
+    """`plain_socket` is a switch on the way to the receiver."""
+    sender, receiver = create_host(), create_host()
+    peer = Peer(receiver.peer.peer_id, plain_socket.getsockname(), "server", 1, "a")
+    receiver.call_in_loop(receiver.network.add_peer, sender.peer)
+    plain_socket.settimeout(0.01)
+
+    def pass_datagram(dropped_source):
+        with contextlib.suppress(TimeoutError):
+            datagram, source = plain_socket.recvfrom(2000)
+            if source != dropped_source:
+                plain_socket.sendto(datagram, receiver.loop.address)
+        return len(receiver.node.messages)
+
+    sender.send_message(peer, NumberedMessage(0))
+    wait_until(lambda: pass_datagram(None) == 1)
+    sender.send_message(peer, NumberedMessage(1))
+    wait_until(lambda: pass_datagram(sender.loop.address) == 2)
+    assert receiver.node.messages == [NumberedMessage(0), NumberedMessage(1)]
+    assert any(getattr(event, "port_index", 0) for event in sender.node.events)

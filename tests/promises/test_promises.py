@@ -116,7 +116,7 @@ def test_every_step_meets_the_deadline_under_sustained_loss(jobs, settings):
 @pytest.mark.parametrize("name", ROW_SETTINGS)
 def test_flaky_link_causes_no_bias_and_is_reported(jobs, name):
     rules = [{"source": "site:a", "destination": "server:2", "drop": 0.5}]
-    cluster = TracedCluster(jobs, ROW_SETTINGS[name], rules)
+    cluster = TracedCluster(jobs, ROW_SETTINGS[name] | {"transport.reroute": False}, rules)
     report = cluster.run_job().get_report()
     checker = cluster.create_checker()
     assert checker.find_violations() == []

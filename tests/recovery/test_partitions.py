@@ -20,13 +20,29 @@ from tests.recovery.support import (
 )
 from tests.support.scripts import STOP_AT_MARKER
 
+NO_DETOURS = {"transport.reroute": False}
+
+
+def test_job_finishes_exactly_through_a_third_site_after_a_site_link_is_cut(jobs):
+    settings = {"cluster.failure_timeout_s": 10, "job.step_count": 400}
+    pairs = ("site:a", "site:b"), ("site:b", "site:a")
+    rules = [{"source": a, "destination": b, "drop": 1.0, "start_s": 0.1} for a, b in pairs]
+    job = jobs.run_job(write_job(jobs, EXACT | settings), faults=rules)
+    assert job.read_events("node_lost") == []
+    assert len(job.read_events("generation_started")) == 1
+    assert job.read_events("checkpoint_saved")[-1]["step"] == 400
+    for source, peer in ("server:0", "server:1"), ("worker:1", "coordinator:0"):
+        assert job.read_events("route_changed", node=source, peer=peer, forwarder="server:2")
+    assert_states_match_reference(job)
+
 
 @pytest.mark.parametrize(
     ("source", "destination"),
     [("server:2", "*"), ("*", "server:2"), ("coordinator", "server:2"), ("server:0", "server:2")],
 )
 def test_shard_leaves_a_partitioned_server_and_returns(jobs, source, destination):
-    job = jobs.start_job(write_job(jobs, EXACT))
+    settings = {} if "*" in (source, destination) else NO_DETOURS
+    job = jobs.start_job(write_job(jobs, EXACT | settings))
     start = wait_for_next_checkpoint(job)["time"]
     set_faults(jobs, job, [{"source": source, "destination": destination, "drop": 1.0}])
     wait_for_generation(job, {0, 1}, start)
@@ -37,7 +53,7 @@ def test_shard_leaves_a_partitioned_server_and_returns(jobs, source, destination
 
 
 def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jobs):
-    job = jobs.start_job(write_job(jobs))
+    job = jobs.start_job(write_job(jobs, NO_DETOURS))
     wait_for_next_checkpoint(job)
     set_faults(jobs, job, [{"source": "worker:1", "destination": "server:1", "drop": 1.0}])
     lost = job.wait_for_event("node_lost")
@@ -54,7 +70,8 @@ def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jo
 def test_job_finishes_although_a_worker_never_regains_the_path_to_a_server(jobs):
     script = create_script(in_step=f"time.sleep(0.05)\n{STOP_AT_MARKER}")
     settings = {"cluster.worker_count": 2, "cluster.shard_count": 2, "transport.host_relay": False}
-    job = jobs.start_job(jobs.write_job(script, settings | {"cluster.stall_timeout_s": 120}))
+    settings |= NO_DETOURS | {"cluster.stall_timeout_s": 120}
+    job = jobs.start_job(jobs.write_job(script, settings))
     job.wait_for_step(5)
     set_faults(jobs, job, [{"source": "server:1", "destination": "worker:1", "drop": 1.0}])
     job.wait_for_event("node_lost", name="worker:1")
@@ -66,7 +83,7 @@ def test_job_finishes_although_a_worker_never_regains_the_path_to_a_server(jobs)
 
 def test_workers_replace_a_relay_without_a_path_to_its_server(jobs):
     settings = {"cluster.sites": ["a"], "transport.host_relay": True}
-    job = jobs.start_job(write_job(jobs, EXACT | settings))
+    job = jobs.start_job(write_job(jobs, EXACT | NO_DETOURS | settings))
     wait_for_next_checkpoint(job)
     set_faults(jobs, job, [{"source": "relay", "destination": "server:1", "drop": 1.0}])
     lost = job.wait_for_event("node_lost")
@@ -106,7 +123,7 @@ def test_isolated_coordinator_evicts_nobody(jobs, rule):
 
 @pytest.mark.parametrize("destination", ["coordinator", "coordinator:0", "site:a"])
 def test_rule_for_the_coordinator_or_its_site_drops_heartbeats(jobs, destination):
-    job = jobs.start_job(write_job(jobs))
+    job = jobs.start_job(write_job(jobs, NO_DETOURS))
     job.wait_for_step(1)
     set_faults(jobs, job, [{"source": "worker:2", "destination": destination, "drop": 1.0}])
     lost = job.wait_for_event("node_lost", timeout_s=60)

@@ -59,7 +59,7 @@ def test_worker_that_cannot_reach_a_server_explains_the_time_until_its_loss(kill
     rule = FaultRule(source="worker:5", destination="server:0", drop=1, start_s=0.1, duration_s=6)
     faults = [Fault("kill", "worker:5", 6, kill_delay_s)] if kill_delay_s else []
     settings = {"cluster.server_count": 16, "sync.aggregation": False}  # It sends to server 0.
-    result = run_job(faults, settings, rules=[rule])
+    result = run_job(faults, settings | {"transport.reroute": False}, rules=[rule])
     assert_cause(result, "worker:5 (1 of 6")
     lost = result.get_records("node_lost")[0]
     longest_ms = find_longest_step(result)["interval_ms"]

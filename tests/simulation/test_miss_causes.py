@@ -144,7 +144,8 @@ def test_held_step_waits_for_the_election_after_a_pause_of_the_coordinator():
 def test_held_step_waits_while_it_is_cut_off_from_the_coordinator():
     """Site c has the leader, but no worker and no server."""
     settings = {"cluster.sites": ["a", "b", "c"], "cluster.worker_count": 2}
-    config = create_config(SETTINGS | settings | {"cluster.server_count": 2, "job.step_count": 24})
+    settings |= {"cluster.server_count": 2, "job.step_count": 24, "transport.reroute": False}
+    config = create_config(SETTINGS | settings)
     faults = [
         Fault("drain", "server:0", delay_s=0.4),
         Fault("partition", "site:a", 0.7, trigger_event="placement_awaited", peer="site:c"),

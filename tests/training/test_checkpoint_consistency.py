@@ -93,7 +93,8 @@ def test_export_has_buffers_that_change_after_a_resume_at_the_last_step(jobs):
 def test_checkpoint_has_the_state_of_a_worker_whose_announcements_are_late(jobs):
     script = BUFFER_SCRIPT.format(batch_counts=[10**6] * 2, after_loop="")
     delay = {"source": "coordinator", "destination": "worker:1", "delay_ms": 700}
-    job = jobs.start_job(jobs.write_job(script, DEFAULT_ENCODING), faults=[delay])
+    settings = DEFAULT_ENCODING | {"transport.reroute": False}
+    job = jobs.start_job(jobs.write_job(script, settings), faults=[delay])
     job.wait_for_step(50)
     job.process.send_signal(signal.SIGTERM)
     job.wait_for_exit(ExitCode.TERMINATED)

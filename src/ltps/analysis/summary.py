@@ -24,6 +24,7 @@ from ltps.analysis.delivery import (
     create_recent_delivery,
     format_link,
 )
+from ltps.analysis.detours import Detours
 from ltps.analysis.identical_partitions import PartitionFingerprints
 from ltps.analysis.incidents import StepHistory, describe_incident, describe_recovery
 from ltps.analysis.launches import LaunchSummary
@@ -44,7 +45,7 @@ from ltps.analysis.step_breakdown import StepSamples
 from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.logs import control_events, exchange_events
 from ltps.logs.exchange_events import GradientAccount
-from ltps.logs.link_events import ProcessStalled, TransportCounters
+from ltps.logs.link_events import ProcessStalled, RouteChanged, TransportCounters
 from ltps.logs.script_events import ScriptPaused
 from ltps.logs.table_events import DynamicTableChanged, ModelNotice, RowsMoved
 from ltps.logs.training_events import (
@@ -90,6 +91,7 @@ class JobSummary(LaunchSummary, msgspec.Struct):
     """Inclusive index ranges of the workers that push through a relay."""
     shards: dict[int, ShardSummary] = {}
     degraded_links: dict[str, DegradedLink] = {}
+    detours: Detours = field(default_factory=Detours)
 
     closed_steps: StepSet = field(default_factory=StepSet)
     delayed_steps: StepSet = field(default_factory=StepSet)
@@ -315,6 +317,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 self._get_partition(process).add_restart(event)
             case exchange_events.LinkEvent():
                 self._add_link_event(process, event)
+            case RouteChanged():
+                self.detours.add_event(process, event)
             case ModelNotice():
                 self.add_notice(event)
             case DynamicTableChanged():

@@ -71,6 +71,7 @@ def build_verdict(
     faulty_links = [link for link in links if link.is_persistent or link in active_links]
     notes = describe_degraded_links(link for link in links if link not in faulty_links)
     cluster_problems = _describe_links(findings, faulty_links) + _list_delays(summary)
+    cluster_problems += summary.detours.describe_outages(summary.processes)
     problems = _list_training_problems(summary)
     if state != "failed":
         script_problems = summary.list_script_problems()

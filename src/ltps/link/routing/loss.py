@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
 from ltps.link.remote import Remote
 from ltps.link.routing.routes import Route
 
@@ -15,7 +17,8 @@ _MIN_WINDOW_COUNT = 200
 _LOSS_FACTOR, _LOSS_MARGIN = 1.5, 0.06
 PROBE_INTERVAL_S, PROBE_COUNT = 0.02, 8
 """A comparison sends so many probes on each route in each round."""
-_MIN_ROUND_COUNT, _MAX_ROUND_COUNT, _PENDING_ROUND_COUNT = 20, 80, 12
+_BLOCK_ROUND_COUNT = 4
+_MIN_BLOCK_COUNT, _MAX_BLOCK_COUNT, _PENDING_BLOCK_COUNT = 10, 30, 3
 _MIN_Z_SCORE, _MIN_GAIN, _RETURN_MARGIN = 4.0, 0.05, 0.02
 
 
@@ -78,30 +81,34 @@ class Comparison:
     """The current one is the first."""
     is_return: bool
     """The only other route is the direct one, which wins unless it is worse."""
-    first_serial: int
     round_time: float
-    round_count: int = 0
-    recent_answers: Counter[tuple[Route, int]] = field(default_factory=Counter)
-    """By route and serial."""
-    answer_counts: Counter[Route] = field(default_factory=Counter)
-    """Of the rounds whose answers are no longer awaited, so that delay does not count as loss."""
+    round_indexes: dict[float, int] = field(default_factory=dict)
+    """By the time of their probes."""
+    answer_counts: Counter[tuple[Route, int]] = field(default_factory=Counter)
+    """By route and block of rounds."""
 
-    def finish_round(self) -> Route | None:
-        """Return the route to use, once that is decided."""
-        settled_count = self.round_count - _PENDING_ROUND_COUNT
-        serial = self.first_serial + settled_count - 1
-        for route in self.routes:
-            self.answer_counts[route] += self.recent_answers.pop((route, serial), 0)
-        if settled_count < _MIN_ROUND_COUNT:
+    def add_answer(self, route: Route, send_time: float) -> None:
+        self.answer_counts[route, self.round_indexes.get(send_time, -1) // _BLOCK_ROUND_COUNT] += 1
+
+    def choose_route(self) -> Route | None:
+        """Return the route to use, once that is decided.
+
+        The last blocks are left out, so that delay does not count as loss. The variance between
+        blocks covers correlated loss.
+        """
+        count, remainder = divmod(len(self.round_indexes), _BLOCK_ROUND_COUNT)
+        if (count := count - _PENDING_BLOCK_COUNT) < _MIN_BLOCK_COUNT or remainder:
             return None
-        count, is_last = settled_count * PROBE_COUNT, settled_count == _MAX_ROUND_COUNT
-        shares = {route: self.answer_counts[route] / count for route in self.routes}
-        current, best_share = self.routes[0], max(shares.values())
-        for route in self.routes[1:]:
-            gain, mean = shares[route] - shares[current], (shares[route] + shares[current]) / 2
-            margin = max(_MIN_Z_SCORE * math.sqrt(2 * mean * (1 - mean) / count), _MIN_GAIN)
-            if gain > margin and shares[route] > best_share - margin:
+        size, is_last = _BLOCK_ROUND_COUNT * PROBE_COUNT, count == _MAX_BLOCK_COUNT
+        counts = [[self.answer_counts[route, i] for i in range(count)] for route in self.routes]
+        shares = np.array(counts) / size
+        best_share = shares.mean(axis=1).max()
+        for route, row in zip(self.routes[1:], shares[1:], strict=True):
+            gains, mean = row - shares[0], (row + shares[0]).mean() / 2
+            variance = max(gains.var(ddof=1), 2 * mean * (1 - mean) / size) / count
+            margin = max(_MIN_Z_SCORE * math.sqrt(variance), _MIN_GAIN)
+            if gains.mean() > margin and row.mean() > best_share - margin:
                 return route
-            if self.is_return and is_last and gain > -_RETURN_MARGIN and shares[route]:
+            if self.is_return and is_last and gains.mean() > -_RETURN_MARGIN and row.any():
                 return route
-        return current if is_last else None
+        return self.routes[0] if is_last else None

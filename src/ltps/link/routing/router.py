@@ -18,15 +18,15 @@ from ltps.logs.base import EventSink
 from ltps.logs.link_events import RouteChanged, RouteReason
 
 _MIN_ROUND_S, _MAX_ROUND_S, _ROUND_S_PER_OUTAGE = 0.03, 2.0, 0.001
-_ROUND_BACKOFF = 0.1
-"""A round lasts for this fraction of the outage so far."""
+_ROUND_BACKOFF = 0.25
+"""Except while a route is being confirmed, a round lasts for this fraction of the outage so far."""
 _CONFIRMATION_COUNT = 3
 """The rounds in which another route must answer, while the current one does not."""
 _CURRENT_COPY_COUNT, _CANDIDATE_COPY_COUNT = 16, 2
 """Per round, once another route has answered."""
 _MAX_SEARCH_GAP_S = 2 * _MAX_ROUND_S
-_RETURN_INTERVAL_S, _RETURN_COUNT = 0.5, 4
-"""The direct route is used again after so many consecutive answers."""
+_RETURN_INTERVAL_S, _RETURN_COUNT, _MAX_RETURN_DELAY_S = 0.5, 4, 0.05
+"""The direct route is used again after so many consecutive answers that are at most so late."""
 _MIN_HOLD_S, _MAX_HOLD_S = 2.0, 600.0
 """A detour lasts for at least this long, which doubles each time that the direct route fails."""
 _LOSS_CHECK_INTERVAL_S, _FAILED_COMPARISON_PAUSE_S = 1.0, 5.0
@@ -72,7 +72,7 @@ class Router:
         self._outages: set[Remote] = set()
         self._servers: list[tuple[Remote, str]] | None = None
         """With their sites, during one `poll`."""
-        self._losses, self._serial = LossMonitor(), 0
+        self._losses = LossMonitor()
         self._lossy_flows: list[LossyFlow] = []
         self._comparison: Comparison | None = None
         self._now, self._comparison_time = 0.0, -math.inf
@@ -111,17 +111,16 @@ class Router:
             return
         (remote, route), self._now = origin, now
         if not probe.is_reply:
-            reply = RouteProbe(probe.serial, True, probe.port_index, False)
+            reply = RouteProbe(probe.send_time, True, probe.port_index, False)
             self._routes.send_probe(remote, route, reply)
             if probe.is_selected:
                 self._change_route(remote, route, "unreachable")
-        elif probe.serial and (comparison := self._comparison):
-            comparison.recent_answers[route, probe.serial] += (
-                probe.serial >= comparison.first_serial
-            )
         elif state := self._states.get(remote):
             state.answered_routes.add(route)
-            state.has_direct_answer |= route == DIRECT_ROUTE
+            max_rtt = _MAX_RETURN_DELAY_S + float(remote.connection["rtt"])
+            state.has_direct_answer |= route == DIRECT_ROUTE and now < probe.send_time + max_rtt
+            if self._comparison and self._comparison.flow.remote is remote:
+                self._comparison.add_answer(route, probe.send_time)
 
     def poll(self, now: float) -> float:
         """Return `timer`."""
@@ -172,7 +171,8 @@ class Router:
         if remote in self._outages:
             start_time = state.outage_start_time = state.outage_start_time or self._now
             interval_s = max(_MIN_ROUND_S, _ROUND_S_PER_OUTAGE * len(self._outages))
-            interval_s = max(interval_s, _ROUND_BACKOFF * (self._now - start_time))
+            if not 0 < max(counts.values(), default=0) <= 2 * _CONFIRMATION_COUNT:
+                interval_s = max(interval_s, _ROUND_BACKOFF * (self._now - start_time))
             interval_s = max(interval_s, float(remote.connection["rtt"]))
             state.round_time = self._now + min(interval_s, _MAX_ROUND_S)
 
@@ -220,19 +220,17 @@ class Router:
 
     def _start_comparison(self, flow: LossyFlow, routes: list[Route], is_return: bool) -> None:
         routes = [self._states[flow.remote].route, *routes]
-        self._comparison = Comparison(flow, routes, is_return, self._serial + 1, self._now)
+        self._comparison = Comparison(flow, routes, is_return, self._now)
         self.timer = self._now
 
     def _advance_comparison(self, comparison: Comparison) -> None:
         flow, now = comparison.flow, self._now
         state = self._states[flow.remote]
-        if (route := comparison.finish_round()) is None:
-            self._serial += 1
-            comparison.round_count += 1
+        if (route := comparison.choose_route()) is None:
+            comparison.round_indexes[now] = len(comparison.round_indexes)
             comparison.round_time = now + PROBE_INTERVAL_S
             for route in comparison.routes:
-                probe = RouteProbe(self._serial, False, route.port_index, False)
-                self._routes.send_probe(flow.remote, route, probe, PROBE_COUNT)
+                self._send_probes(flow.remote, route, PROBE_COUNT)
             return
         self._comparison = None
         if route != state.route:
@@ -261,7 +259,7 @@ class Router:
     def _send_probes(
         self, remote: Remote, route: Route, count: int, is_selected: bool = False
     ) -> None:
-        probe = RouteProbe(0, False, route.port_index, is_selected)
+        probe = RouteProbe(self._now, False, route.port_index, is_selected)
         self._routes.send_probe(remote, route, probe, count)
 
     def _change_route(

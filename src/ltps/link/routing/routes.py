@@ -36,7 +36,8 @@ class FarEnd(msgspec.Struct, frozen=True, array_like=True):
 class RouteProbe(Message, frozen=True):
     """Its reply returns through the same forwarder, or from the port with the same index."""
 
-    serial: int
+    send_time: float
+    """Of the request."""
     is_reply: bool
     port_index: int
     is_selected: bool
