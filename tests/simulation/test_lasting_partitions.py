@@ -89,7 +89,7 @@ def test_server_of_the_same_site_connects_two_groups_of_hosts():
 
 
 def test_report_names_a_cut_link_that_was_bypassed():
-    settings = {"cluster.sites": ["a", "b", "c"], "job.step_count": 80}
+    settings = {"cluster.sites": ["a", "b", "c"], "cluster.shard_count": 3, "job.step_count": 80}
     fault = Fault("partition", "site:b", 12, delay_s=0.3, peer="site:c")
     result = run_to_end(
         create_simulation([fault], settings, workload=WorkloadOptions(compute_s=0.2))
@@ -103,7 +103,7 @@ def test_report_names_a_cut_link_that_was_bypassed():
 
 def test_link_that_drops_15_percent_of_a_shards_traffic_is_bypassed_and_named():
     settings = {"cluster.sites": ["a", "b", "c"], "job.step_count": 30, "transport.mtu": 576}
-    settings |= {"sync.step_deadline_ms": None}
+    settings |= {"cluster.shard_count": 3, "sync.step_deadline_ms": None}
     rules = [FaultRule(drop=0.01), FaultRule(source="site:a", destination="server:2", drop=0.15)]
     workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.3)
     result = run_to_end(create_simulation([], settings, rules=rules, workload=workload))
