@@ -1,4 +1,4 @@
-# A partition evicts workers although all reach one server (open)
+# A partition evicts workers although all reach one server
 
 **Found by** an independent model tester of the hosts.
 
@@ -7,6 +7,6 @@ In the simulator, two of four workers that are cut off in this way stall the job
 
 **Cause**, by reading. `_cover_paths` in `placement.py` removes the node with the most failed paths, and of equals a worker. Each of the four has two. After the first worker is removed, the second has the most.
 
-**State.** No fix was tried. Preferring servers would change the outcome of every tie, and cost a rollback where a single worker has one failed path.
+**Fix.** The server that all reach [forwards their traffic](../detours.md), so no path counts as failed. Preferring servers would change the outcome of every tie, and cost a rollback where a single worker has one failed path.
 
-**Test.** `tests/known_issues/test_alternating_sites.py`.
+**Test.** `tests/simulation/test_lasting_partitions.py`.

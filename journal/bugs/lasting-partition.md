@@ -12,9 +12,9 @@ If fewer than two servers were usable, all counted as usable, so workers were ev
 
 **Cost.** While the partition lasts, all shards can be on one server. A job with two servers now rolls back onto one if several workers cannot reach the other; it used to evict those workers.
 
-**What remains.** With several sites, the job can still alternate. A worker in a generation probes only its own site's servers, while an evicted one's successor probes all, so the side in use always has
+**What remained.** With several sites, the job can still alternate. A worker in a generation probes only its own site's servers, while an evicted one's successor probes all, so the side in use always has
 more reported failed paths. In the simulator, three sites with one server each settled after three rollbacks; with two each, they rolled back until the partition ended.
 Ignoring the successors' reports would keep their site out, and so lose the model. Remembering an exclusion needs evidence that the path works again, which no process collects for a restarted server.
-Neither was tried. tests/known_issues/test_alternating_sites.py.
+Neither was tried. The site that reaches both now [forwards their traffic](../detours.md), so no path counts as failed. This choice of servers still applies where no server reaches both ends.
 
 **Test.** tests/simulation/test_lasting_partitions.py.
