@@ -170,6 +170,7 @@ def _draw_settings(rng: random.Random) -> dict[str, Any]:
         "sync.aggregation": rng.random() < 0.7,
         **rng.choice([{}, {}, COMPACT_SETTINGS]),
         "transport.error_correction": job_seed % 5 < 3,
+        "transport.reroute": job_seed % 3 > 0,
         "transport.mtu": rng.choice([576, 576, 1500, 1500, 9000]),
         "transport.site_rate_mbit": max(rng.choice([0, 0, 0, 50]), 1000 * (rng.random() > 0.9))
         or None,
