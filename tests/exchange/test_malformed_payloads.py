@@ -94,7 +94,7 @@ class ScriptedWorker:
     def __init__(self):
         self._context = create_context(create_layout(100, 64, 2), encoding="fp32")
         self._server_id = self._context.assignment.shard_servers[0].peer_id
-        self.exchange = WorkerExchange(self._context, is_initial=True)
+        self.exchange = WorkerExchange(self._context, is_initial=True, script_generation=1)
         state = HopState(GENERATION, 0, Level.FORWARDER, {}, -1, [])
         self.exchange.handle_message(self._server_id, state)
         self.lookup = self.exchange.request_rows(0, {"table": np.arange(9)})["table"]

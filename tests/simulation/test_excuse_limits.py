@@ -190,8 +190,9 @@ def test_miss_that_another_straggler_explains_leaves_a_delay_unspent():
 
 
 def test_new_process_starts_one_step_after_the_older_ones():
+    settings = {"job.step_count": 4, "checkpoint.rewind": False}
     faults = [Fault("kill", "worker:5", delay_s=0.2)]
-    result = run_job({"job.step_count": 4}, faults, compute_s=0.17, sequential_step=-1)
+    result = run_job(settings, faults, compute_s=0.17, sequential_step=-1)
     assert_cause(result, "a new process waited")
     record = max(result.get_records("worker_step"), key=lambda item: item["interval_ms"] or 0)
     record["interval_ms"] += 5000

@@ -124,11 +124,11 @@ def test_checkers_find_hops_that_ignore_evicted_workers(monkeypatch):
 
 
 def count_retained_batches(result, partition):
-    """Omit those that a rollback undid, which only a partial batch may cause."""
+    """Omit those that a rewind undid. No loss may cause a rollback."""
     count, stop_step = 0, math.inf
     for started in reversed(result.get_records("generation_started")):
         generation = started["generation"]
-        assert generation == 1 or started["reason"].endswith(PARTIAL_BATCH_REASON)
+        assert generation == 1 or started["is_rewind"]
         pushes = result.get_records("worker_step", generation=generation, partition=partition)
         count += sum(item["step"] < stop_step for item in pushes)
         stop_step = min(stop_step, started["first_step"])
@@ -141,7 +141,7 @@ def test_each_loss_skips_at_most_the_batch_in_progress(topology, staleness_bound
     faults = [Fault("kill", "worker:0", 0.1, delay_s=0.4)] * 3
     settings = TOPOLOGIES[topology] | {"sync.staleness_bound": staleness_bound}
     result = run_to_end(create_simulation(faults, settings))
-    assert count_retained_batches(result, 0) >= 57
+    assert count_retained_batches(result, 0) >= (57 if staleness_bound else 60)
     assert count_retained_batches(result, 1) == count_retained_batches(result, 2) == 60
 
 
@@ -170,8 +170,8 @@ def assert_wait_skips_no_batch(result, generation_count):
 def test_other_failures_during_a_wait_skip_no_batch(scope, fault, is_partial):
     faults = [create_step_kill("worker:2", 3), fault, fault, fault]
     settings = {"cluster.sites": ["a", "b"], "cluster.server_count": 2, "data.scope": scope}
-    simulation = create_simulation(faults, settings | {"sync.staleness_bound": 4})
-    result = run_to_end(trigger_step_kill(simulation, is_partial))
+    settings |= {"sync.staleness_bound": 4, "checkpoint.rewind": False}
+    result = run_to_end(trigger_step_kill(create_simulation(faults, settings), is_partial))
     if is_partial:
         assert_wait_skips_no_batch(result, 2 if fault.target == "coordinator" else 5)
     elif fault.target == "coordinator":

@@ -132,7 +132,7 @@ def test_nobody_trains_before_the_last_required_worker_has_its_first_step():
 @pytest.mark.usefixtures("undetected_relay_loss")
 def test_fence_of_one_worker_skips_no_step_of_another_on_its_relay(first_index, offset_s):
     settings = {"transport.host_relay": True, "cluster.worker_count": 6, "job.step_count": 12}
-    settings |= {"cluster.server_count": 2, "sync.staleness_bound": 0}
+    settings |= {"cluster.server_count": 2, "sync.staleness_bound": 0, "checkpoint.rewind": False}
     faults = [
         Fault("kill", f"worker:{first_index}", 0.6, delay_s=0.1),
         Fault("kill", f"worker:{1 - first_index}", 0.4 + offset_s, delay_s=0.2),

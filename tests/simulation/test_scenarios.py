@@ -140,10 +140,9 @@ def test_job_finishes_when_end_markers_are_reordered_on_a_congested_link():
 @pytest.mark.parametrize("sites", [["a"], ["a", "b"]])
 def test_synchronous_steps_wait_for_a_rejoining_worker(sites):
     settings = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "cluster.worker_count": 4}
+    settings |= {"cluster.sites": sites, "checkpoint.rewind": False}
     faults = [Fault("kill", f"worker:{index}", delay_s=0.4) for index in range(3)]
-    result = run_scenario(
-        Scenario(config=create_config(settings | {"cluster.sites": sites}), faults=faults)
-    )
+    result = run_scenario(Scenario(config=create_config(settings), faults=faults))
     assert_finished(result)
     assert result.injected_faults == faults
     assert result.get_records("gradient_discarded") + result.get_records("steps_skipped") == []

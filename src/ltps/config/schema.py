@@ -149,6 +149,8 @@ class TransportSection(Section):
 class CheckpointSection(Section):
     interval_s: float = Field(default=60, gt=0)
     retention_count: int = Field(default=2, ge=1)
+    rewind: bool = True
+    """False saves the memory of the recent steps, and rolls back after a failure instead."""
     standby_interval_step_count: int = Field(default=8, ge=0, le=64)
     """Between the updates of each shard's standby copy; 0 for none (journal/standby-copies.md)."""
     best_metric: str | None = None

@@ -123,6 +123,7 @@ def get_shared_settings(config: JobConfig) -> dict[str, Any]:
         "cluster.shard_count": config.cluster.shard_count,
         "cluster.failure_timeout_s": config.cluster.failure_timeout_s,
         "checkpoint.standby_interval_step_count": config.checkpoint.standby_interval_step_count,
+        "checkpoint.rewind": config.checkpoint.rewind,
         "transport.encoding": config.transport.encoding,
         **{f"sync.{key}": value for key, value in config.sync.model_dump().items()},
     }

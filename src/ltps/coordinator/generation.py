@@ -46,6 +46,8 @@ class RunningGeneration:
         self._change_number = 0
         self._unannounced_evictions: list[Peer] = []
         self._last_evictions: list[Peer] = []
+        self._eviction_version = 0
+        """No shard had a lower one when the first unreported eviction was sent."""
         self._hold_time = math.inf
         self._has_unreported_evictions = True
         """Whether a server has yet to say what it has accepted of an evicted worker."""
@@ -200,8 +202,8 @@ class RunningGeneration:
 
         Only a rewind lets those train every batch, which a staleness bound of 0 calls for.
         """
-        clock = self._cluster.clock
-        if self._cluster.config.sync.staleness_bound or not self.evicted_workers:
+        clock, config = self._cluster.clock, self._cluster.config
+        if config.sync.staleness_bound or not (config.checkpoint.rewind and self.evicted_workers):
             return []
         lost = [peer for key, peer in self.workers.items() if key in self.evicted_workers]
         lost = [peer for peer in lost if peer.index not in self._finish_steps]
@@ -229,6 +231,12 @@ class RunningGeneration:
 
     def _list_live_workers(self) -> list[Peer]:
         return [peer for key, peer in self.workers.items() if key not in self.evicted_workers]
+
+    def get_max_whole_version(self) -> float:
+        """Return the last one without a partial batch, even if a server never reports."""
+        if not self._has_unreported_evictions or self._sequential_steps.is_required:
+            return math.inf
+        return self._eviction_version - self._cluster.config.sync.staleness_bound - 1
 
     def list_recent_indexes(self) -> set[int]:
         """Return the workers' indexes, and those whose eviction may have ended the generation."""
@@ -306,6 +314,8 @@ class RunningGeneration:
         if is_sequential:
             self._confirm_sequential_steps()
         if self._unannounced_evictions:
+            if not self._has_unreported_evictions:
+                self._eviction_version = self.get_step_range()[0]
             self._has_unreported_evictions = True
             self._last_evictions = list(self._unannounced_evictions)
             if self._are_evictions_within_limit():
@@ -318,6 +328,8 @@ class RunningGeneration:
         if not self._unannounced_evictions:
             self._send_changes(self.servers, encoder)
         if self.is_assignment_applied():
+            if self._has_unreported_evictions:
+                self._cluster.partial_batches.confirm_reports(self.workers)
             self._has_unreported_evictions = False
             self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
         self._evict_hung_workers()

@@ -405,6 +405,8 @@ class JobController:
     def _request_rewind(
         self, generation: RunningGeneration, is_process_lost: bool
     ) -> RewindRequest:
+        if not self.cluster.config.checkpoint.rewind:
+            return RewindRequest("checkpoint.rewind is false")
         if not is_process_lost or (self._checkpoints and self._checkpoints.has_saved_final_step()):
             return RewindRequest("only a checkpoint repairs this failure")
         if self.cluster.model and self.cluster.model.has_worker_optimizers:
@@ -413,8 +415,13 @@ class JobController:
             return RewindRequest("a script has restarted to restore its state")
         if self._best.is_saving:
             return RewindRequest("the validation of an unsaved best checkpoint must be repeated")
-        indexes = generation.list_recent_indexes()
-        return RewindRequest(None, indexes, self.cluster.rollbacks.get_min_rewind_step())
+        return RewindRequest(
+            None,
+            generation.list_recent_indexes(),
+            self.cluster.rollbacks.get_min_rewind_step(),
+            generation.get_max_whole_version(),
+            generation.placement.servers,
+        )
 
     def _replace_generation(self, failure: str | None) -> None:
         """Replace the running generation, which continues until its successor can be granted."""

@@ -5,6 +5,7 @@ resend their gradients, and only the successors of lost workers compute again. N
 what a lost process had accepted, since all that any owner applied from that version on is undone.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
 from ltps.exchange.assignment import Rewind
+from ltps.link.interfaces import Peer
 
 _STATELESS_WAIT_TIMEOUT_COUNT = 1
 _SEQUENTIAL_WAIT_TIMEOUT_COUNT = 5
@@ -31,6 +33,9 @@ class RewindRequest:
     worker_indexes: Collection[int] = ()
     """Those that had a process in the failed generation."""
     min_step: int = 0
+    max_whole_version: float = math.inf
+    """Applies if a server and a worker are both lost; see `RunningGeneration`."""
+    servers: Collection[Peer] = ()
 
 
 @dataclass(frozen=True)
@@ -128,6 +133,10 @@ class RewindPlanner:
         successors = [member.peer.index for member in workers if member not in survivors]
         absent = set(range(self._cluster.config.cluster.worker_count))
         absent -= {member.peer.index for member in workers}
+        max_step = self._cluster.partial_batches.find_first_incomplete_step(source)
+        if (successors or absent) and {*request.servers} - {item.peer for item in offers}:
+            max_step = min(max_step, request.max_whole_version)
+        steps.restrict(lambda step: step <= max_step, "the shards may hold a part of a batch")
         is_sequential = self._cluster.sequential_steps.is_required
         computing = {*successors, *(absent if is_sequential else ())}
         call_stop_step = max((item.first_repeatable_step for item in survivors.values()), default=0)

@@ -45,6 +45,8 @@ RECOVERY_EVENTS = ("node_joined", "shard_restored", "generation_started")
 def generate_scenario(seed: int, has_relays: bool = False) -> Scenario:
     rng = random.Random(f"scenario {seed}")
     settings = _draw_settings(rng)
+    settings["sync.omit_late_workers"] = {7: True, 8: False}.get(seed % 13)
+    settings["checkpoint.rewind"] = seed % 5 != 2
     if has_relays:
         settings["transport.host_relay"] = True
         site_count = len(settings["cluster.sites"])

@@ -98,7 +98,8 @@ class RetainedSteps:
         )
         self._open_rows, self._open_views, self._has_pushed_last = None, [], push.is_last
         self._requests.pop(step, None)
-        if (size := gradient.get_size()) > STEP_BYTE_LIMIT:
+        size, is_enabled = gradient.get_size(), self._exchange.context.config.checkpoint.rewind
+        if size > STEP_BYTE_LIMIT or not is_enabled:
             self.exclude_step(step, f"keeps no gradient of more than {STEP_BYTE_LIMIT >> 20} MiB")
             if not self.is_resending:
                 self._pushes, self._byte_count = deque(), 0
