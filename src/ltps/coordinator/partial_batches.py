@@ -1,7 +1,7 @@
 """Detects a batch that was applied only in part, since its worker was evicted meanwhile.
 
-Only a rewind or a rollback removes it (journal/bugs/partial-batches.md). No checkpoint holds it: none is saved
-until every server has reported on each eviction, and a relay with such a batch closes no step.
+A rewind or a rollback removes it (journal/bugs/partial-batches.md). No checkpoint holds it: none is
+saved until every server has reported each eviction, and a relay with such a batch closes no step.
 """
 
 import math
