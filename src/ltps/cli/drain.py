@@ -30,10 +30,13 @@ def drain_node(
         Path, typer.Argument(metavar="DIR", parser=parse_path, help="A job's output directory.")
     ],
     node: Annotated[
-        str, typer.Argument(metavar="NODE", help="server:N, or a host's name, id or IP address.")
+        str,
+        typer.Argument(
+            metavar="NODE", help="server:N, worker:N, or a host's name, id or IP address."
+        ),
     ],
 ) -> None:
-    """Move the work of a server, or of a host's servers, elsewhere without a rollback."""
+    """Move the work of a server, a worker or a host elsewhere without a rollback."""
     if (record := find_running_job(directory)) is None:
         raise ConfigError(f"{directory}: no job is running")
 

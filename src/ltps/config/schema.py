@@ -91,6 +91,7 @@ class ClusterSection(Section):
     sites: list[str] = ["main"]
     failure_timeout_s: float = Field(default=3, gt=0)
     stall_timeout_s: float = Field(default=300, gt=0)
+    move_slow_workers: bool = True
 
     @field_validator("sites")
     @classmethod

@@ -153,6 +153,8 @@ class Heartbeat(Message, frozen=True):
     """The number of servers whose paths `chunk_size` accounts for."""
     unanswered_ms: int = 0
     """The longest time since the last answer of a server that has left a probe unanswered."""
+    script_s: float = 0
+    """A worker's recent time per step in its script, or a spare's time per probe; 0 if unknown."""
 
 
 class HeartbeatReply(Message, frozen=True):
@@ -216,11 +218,15 @@ class Register(Message, frozen=True):
     relay_id: PeerId | None = None
     previous_index: int | None = None
     """See `NodeContext`."""
+    is_moving: bool = False
+    """Whether the sender has its index only as a party to an unfinished move."""
 
 
 class Registered(Message, frozen=True):
     session_number: int
     identity: Peer
+    is_successor: bool = False
+    """Whether another process still has the index, until a planned move."""
 
 
 class RegistrationRefused(Message, frozen=True):

@@ -44,6 +44,9 @@ class SessionNode:
         self.host_run: HostRun | None = None
         """Set by the owner of a session that belongs to a launcher's host."""
         self.run_identity: RunIdentity | None = None
+        self.is_successor = False
+        """Whether this spare has the index of a worker from which it has yet to take over."""
+        self.has_handed_over = False
         self._is_refused = False
         self._metadata_error: str | None = None
         self._context = context
@@ -123,6 +126,9 @@ class SessionNode:
     def _get_step_duration(self) -> float:
         return 0
 
+    def _get_script_time(self) -> float:
+        return 0
+
     def _is_idle(self) -> bool:
         return False
 
@@ -184,6 +190,7 @@ class SessionNode:
             host=self.host_run.description if self.host_run else None,
             run=self.run_identity or (self.host_run.read_identity() if self.host_run else None),
             saved_step=self.saved_step if has_job_started else None,
+            is_moving=self.is_successor or self.has_handed_over,
         )
         if self._leader is not None:
             self._network.send_message(self._leader, registration)
@@ -215,6 +222,7 @@ class SessionNode:
             load=self._load.take_report(self._get_step_duration()),
             probed_server_count=self._reported_server_count,
             unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
+            script_s=self._get_script_time(),
         )
         unanswered_count = self._sequence - self._reply.sequence - 1
         if self._leader:
@@ -273,6 +281,7 @@ class SessionNode:
         match message:
             case messages.Registered() if message.session_number == self._session_number:
                 self._copy_job_progress()
+                self.is_successor = message.is_successor
                 self._complete_registration(message.identity)
             case messages.RegistrationRefused():
                 self._is_refused = True

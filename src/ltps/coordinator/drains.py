@@ -1,4 +1,4 @@
-"""Answers drain requests once their servers can stop without a rollback or a lost replica."""
+"""Answers drain requests once their nodes can stop without a recovery or a lost replica."""
 
 from ltps.control.placement_messages import DepartureRequested, DrainEnded, DrainRequested
 from ltps.coordinator.checkpoints import CheckpointScheduler
@@ -8,12 +8,16 @@ from ltps.coordinator.generation import RunningGeneration
 from ltps.coordinator.member import Member
 from ltps.coordinator.replicas import REPLICA_COUNT
 from ltps.coordinator.store_roles import list_staying_hosts_servers
+from ltps.coordinator.worker_moves import WorkerMover
 from ltps.logs.control_events import DrainStarted, ServerDrained
 
 
 class DrainTracker:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, moves: WorkerMover) -> None:
         self._cluster = cluster
+        self._moves = moves
+        self._workers: dict[Member, list[Member]] = {}
+        """By client: those that its node had when the request arrived."""
         self._membership = cluster.membership
         self._requests: dict[Member, str] = {}
         """The node that each client asked to drain."""
@@ -23,6 +27,7 @@ class DrainTracker:
 
     def handle_request(self, client: Member, request: DrainRequested) -> None:
         self._requests[client] = request.node
+        self._workers.pop(client, None)
 
     def forward_departure(self, launcher: Member) -> None:
         for member in self._membership.get_members("worker"):
@@ -55,6 +60,7 @@ class DrainTracker:
                 self._cluster.events.emit(ServerDrained(member.peer.name))
         for client, node in list(self._requests.items()):
             if result := self._advance_request(client, node, generation):
+                self._workers.pop(client, None)
                 del self._requests[client]
                 self._match_times.pop(client, None)
                 self._membership.send_message(client, result)
@@ -68,6 +74,27 @@ class DrainTracker:
     def _advance_request(
         self, client: Member, node: str, generation: RunningGeneration
     ) -> DrainEnded | None:
+        """A host's workers move only if there are spares, since others can read their data."""
+        if not self._workers.get(client):
+            workers = self._membership.get_members("worker")
+            self._workers[client] = [member for member in workers if _matches_node(member, node)]
+            if node.startswith("worker:") or self._membership.list_spares():
+                self._moves.request_moves(self._workers[client])
+        workers, errors = self._workers[client], self._moves.drain_errors
+        is_worker = bool(workers) and node == workers[0].peer.name
+        result = (
+            DrainEnded([], None) if is_worker else self._drain_servers(client, node, generation)
+        )
+        if result is None or result.error or any(map(self._moves.is_requested, workers)):
+            return result if result and result.error else None
+        if is_worker:
+            return DrainEnded([node], errors.get(workers[0]))
+        moved = [item for item in workers if not self._membership.is_index_holder(item)]
+        return DrainEnded(result.servers + [m.peer.name for m in moved if m not in errors], None)
+
+    def _drain_servers(
+        self, client: Member, node: str, generation: RunningGeneration
+    ) -> DrainEnded | None:
         matches = [item for item in self._membership.members.values() if _matches_node(item, node)]
         servers = [member for member in self._cluster.servers if member in matches]
         names = [member.peer.name for member in servers]
@@ -78,7 +105,9 @@ class DrainTracker:
             return None  # Its launcher restarts it, and it would then take its work back.
         else:
             running = format_names(member.peer.name for member in self._cluster.servers)
-            return DrainEnded([], f"{node!r} is no server or host of this job, which has {running}")
+            return DrainEnded(
+                [], f"{node!r} is no worker, server or host of this job, which has {running}"
+            )
         if all(member in self._drained for member in servers):
             return DrainEnded(names, None)
         if all(item in servers or item.exclusion == "drain" for item in self._cluster.servers):
@@ -100,5 +129,5 @@ class DrainTracker:
 def _matches_node(member: Member, node: str) -> bool:
     peer = member.peer
     return node in (member.slot.host_id, peer.address[0]) or (
-        peer.role == "server" and node == peer.name
+        peer.role != "launcher" and node == peer.name
     )

@@ -17,6 +17,7 @@ from ltps.exchange.routing import select_routing
 from ltps.link.interfaces import Peer, PeerId
 from ltps.logs.control_events import NodeLost
 
+MOVE_REASON = "was interrupted while it moved to a spare"
 _NO_CONTACT = "no contact with the coordinator within the failure timeout"
 _HOLD_TIMEOUT_COUNT = 2
 
@@ -42,6 +43,14 @@ class RunningGeneration:
         self._idle_servers: set[Peer] = set()
         self._joining_servers: set[Peer] = set()
         self._workers: DeltaEncoder | None = None
+        self.move_failure: str | None = None
+        """The reason to replace the generation. No eviction may be announced once it is set."""
+        self._extra_workers: PeerList = {}
+        """The second process of each index that is moving; see coordinator/worker_moves.py."""
+        self._all_workers: DeltaEncoder | None = None
+        """A cache of `workers` and those."""
+        self._worker_revision = 0
+        """Counts the changes of `workers` that concern the other workers, as a move does not."""
         self._initial_workers: set[PeerId] = set()
         self._change_number = 0
         self._unannounced_evictions: list[Peer] = []
@@ -117,6 +126,33 @@ class RunningGeneration:
             self._evict_peer(peer, reason)
         return lost
 
+    def is_complete(self) -> bool:
+        """Return whether every index has a worker that trains, and no change is pending."""
+        count = self._cluster.config.cluster.worker_count
+        workers = self.get_worker_members()
+        is_confirmed = not self._sequential_steps.is_required or all(
+            member.confirmed_generation == self.number for member in workers
+        )
+        is_training = self.has_step_reports() and is_confirmed and not self._finish_steps
+        return len(workers) == count and is_training and self.is_assignment_applied()
+
+    def add_extra_workers(self, peers: list[Peer]) -> None:
+        self._extra_workers = self._extra_workers | {peer.peer_id: peer for peer in peers}
+        self._all_workers, self._change_number = None, self._change_number + 1
+
+    def remove_extra_worker(self, member: Member) -> None:
+        if self._extra_workers.pop(member.peer.peer_id, None):
+            self._all_workers, self._change_number = None, self._change_number + 1
+        self._sent_numbers.pop(member, None)
+        self.readers.forget_member(member)
+
+    def swap_workers(self, source: Peer, successor: Peer) -> None:
+        """Make `source` the extra worker of its index. The servers' list stays the same."""
+        workers = {key: peer for key, peer in self.workers.items() if key != source.peer_id}
+        self._workers = DeltaEncoder(workers | {successor.peer_id: successor})
+        del self._extra_workers[successor.peer_id]
+        self._extra_workers[source.peer_id] = source
+
     def is_assignment_applied(self) -> bool:
         return not self._unannounced_evictions and bool(self._list_acknowledgments())
 
@@ -186,14 +222,14 @@ class RunningGeneration:
         if failure := self._cluster.partial_batches.failures.get(self.number):
             return failure
         if not self._sequential_steps.is_required:
-            return self._lost_relays.failure or self._find_succeeded_workers()
+            return self.move_failure or self._lost_relays.failure or self._find_succeeded_workers()
         if not (self.servers and self._workers):
             return None
         ready = self._cluster.get_ready_workers(self.servers)
         indexes = {member.peer.index for member in ready}.union(self._finish_steps)
         if len(indexes) < self._cluster.config.cluster.worker_count:
             return None
-        return self._sequential_steps.find_rollback_reason(
+        return self.move_failure or self._sequential_steps.find_rollback_reason(
             self.number, ready, self.workers, self._initial_workers
         )
 
@@ -291,7 +327,7 @@ class RunningGeneration:
         self._lost_relays.record_workers(
             encoder.peers, workers, self._finish_steps, self.is_adopted
         )
-        if self._lost_relays.failure and not is_sequential:
+        if (self._lost_relays.failure or self.move_failure) and not is_sequential:
             return
         self._unannounced_evictions += [
             peer for key, peer in encoder.peers.items() if key not in workers
@@ -302,8 +338,9 @@ class RunningGeneration:
         if not is_fixed and self.get_final_step() is None:
             self._admit_workers(workers)
         if workers != encoder.peers:
-            encoder = DeltaEncoder(workers)
+            encoder, self._all_workers = DeltaEncoder(workers), None
             self._change_number += 1
+            self._worker_revision += 1
         self._workers = encoder
         previous = self._get_reader_fields()
         self.readers.update_readers(
@@ -331,7 +368,9 @@ class RunningGeneration:
             if self._has_unreported_evictions:
                 self._cluster.partial_batches.confirm_reports(self.workers)
             self._has_unreported_evictions = False
-            self._send_changes(self.get_worker_members() + self.get_server_members(), encoder)
+            extras = [members[key] for key in self._extra_workers if key in members]
+            receivers = self.get_worker_members() + extras + self.get_server_members()
+            self._send_changes(receivers, encoder)
         self._evict_hung_workers()
         self._check_partitions()
 
@@ -445,7 +484,16 @@ class RunningGeneration:
             if status := member.registration.server_status:
                 workers |= {peer.peer_id: peer for peer in status.workers}
                 self._initial_workers.update(status.initial_workers)
-        return DeltaEncoder(workers)
+        holders = {peer.index: peer for peer in workers.values()}
+        for key, peer in workers.items():
+            if key in self._membership.members:
+                holders[peer.index] = peer
+        self._extra_workers = {
+            k: peer for k, peer in workers.items() if peer != holders[peer.index]
+        }
+        if names := format_names(peer.name for peer in self._extra_workers.values()):
+            self.move_failure = f"{names} {MOVE_REASON}"
+        return DeltaEncoder({k: p for k, p in workers.items() if k not in self._extra_workers})
 
     def _retain_worker(self, peer: Peer, registered_indexes: set[int]) -> bool:
         member, connectivity = (
@@ -520,14 +568,17 @@ class RunningGeneration:
                 self._membership.send_message(member, change)
 
     def _send_changes(self, members: list[Member], workers: DeltaEncoder) -> None:
+        if self._extra_workers:
+            workers = self._all_workers or DeltaEncoder(workers.peers | self._extra_workers)
+            self._all_workers = workers
         for member in members:
             has_placement, peer = member.known_placement is self.placement, member.peer
-            if peer.role == "server":
-                if self._sent_numbers.get(member) == self._change_number:
-                    continue
-                self._sent_numbers[member] = self._change_number
-            elif member.known_workers is workers.peers and has_placement:
+            number = self._change_number if peer.role == "server" else self._worker_revision
+            if self._sent_numbers.get(member) == number and (
+                has_placement or peer.role == "server"
+            ):
                 continue
+            self._sent_numbers[member] = number
             is_initial_server = peer.role == "server" and peer not in self._joining_servers
             change = messages.AssignmentChanged(
                 number=self._change_number,

@@ -8,6 +8,7 @@ from ltps.config.schema import DataScope
 from ltps.control import messages
 from ltps.control.best_messages import BestMessage, SnapshotAccepted
 from ltps.control.exit_messages import WorkerExited
+from ltps.control.move_messages import MoveProgressed
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import (
     DepartureRequested,
@@ -46,6 +47,7 @@ from ltps.coordinator.shutdown import Shutdown
 from ltps.coordinator.slow_servers import SlowServerDetector
 from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
 from ltps.coordinator.warm_start import WarmStartCheck
+from ltps.coordinator.worker_moves import WorkerMover
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, PeerId
 from ltps.logs.control_events import JobStarted, RecoveryBlocked, StoreFailed
@@ -83,7 +85,8 @@ class JobController:
         self._generation: RunningGeneration | None = None
         self._checkpoints: CheckpointScheduler | None = None
         self._placement: PlacementController | None = None
-        self._drains = DrainTracker(cluster)
+        self._moves = WorkerMover(cluster)
+        self._drains = DrainTracker(cluster, self._moves)
         self._slow_servers = SlowServerDetector(cluster)
         self._first_partition = UnreadPartitionMonitor(cluster)
         """Has another host start worker 0 while a recovery waits for its initial values."""
@@ -222,6 +225,8 @@ class JobController:
                 self._placement.handle_report(member, message)
             case RoutingStarted():
                 member.started_routing = message
+            case MoveProgressed():
+                self._moves.handle_report(member, message)
             case DrainRequested():
                 self._drains.handle_request(member, message)
             case DepartureRequested():
@@ -281,6 +286,9 @@ class JobController:
             reason = (
                 f"the model of {member.peer.name} differs from the other workers': {difference}"
             )
+            if not self._membership.is_index_holder(member):
+                self._membership.evict_process(member.peer.peer_id, reason)
+                return
             self._end_job(Outcome(ExitCode.INVALID_INPUT, reason))
         scopes = [self._membership.data_scope, declaration.data_scope]
         self._membership.data_scope = max(scopes, key=_SCOPES.index)
@@ -303,6 +311,8 @@ class JobController:
         self.cluster.run.follow_job(self._scripts.finish_request, self.step)
         if self._generation is None and self._attempt is None:
             self._adopt_generation()
+        is_changing = bool(self._placement and self._placement.is_changing)
+        self._moves.update_moves(self._generation, self.is_stopping, is_changing)
         failure = self._generation.find_failure() if self._generation else None
         is_process_lost = bool(failure)
         if self._generation and not (failure or self._stop):
@@ -338,7 +348,8 @@ class JobController:
             placement.update_placement(is_ending)
         self._run_generation(generation, checkpoints)
         if not (failure or is_ending) and generation.is_assignment_applied():
-            placement.start_change(self._slow_servers.speed_selector.speeds)
+            if not self._moves.holds_steps:
+                placement.start_change(self._slow_servers.speed_selector.speeds)
             self._slow_servers.exclude_slow_servers(
                 generation.placement, self.step or 0, checkpoints.is_copying()
             )
@@ -433,6 +444,7 @@ class JobController:
                     self._record_rollback(generation)
                     self._set_generation(generation)
             elif self._clock.now >= self._retry_time:
+                self._moves.interrupt_moves()
                 self._attempt = RecoveryAttempt(
                     self.cluster, self._recovery_reason or default_reason, self._rewind_request
                 )

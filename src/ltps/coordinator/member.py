@@ -9,7 +9,21 @@ from ltps.control import messages
 from ltps.control.peer_list import PeerList
 from ltps.control.placement_messages import RoutingStarted
 from ltps.control.sequential_messages import SequentialStepsRequired
-from ltps.link.interfaces import Peer
+from ltps.link.interfaces import Peer, PeerId
+
+
+@dataclass(frozen=True, eq=False)
+class Spare:
+    """A worker process that waits for an index."""
+
+    peer_id: PeerId
+    registration: messages.Register
+    probe_s: float
+    """The duration of a fixed computation; 0 if unknown."""
+
+    @property
+    def slot(self) -> messages.Slot:
+        return self.registration.slot
 
 
 @dataclass(eq=False)

@@ -17,7 +17,7 @@ from ltps.coordinator.errors import format_names
 from ltps.coordinator.failure_detector import FailureDetector
 from ltps.coordinator.indexes import IndexTable
 from ltps.coordinator.leadership import IndexRecord
-from ltps.coordinator.member import Member
+from ltps.coordinator.member import Member, Spare
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Role
 from ltps.logs.control_events import HostRefused, NodeJoined, NodeLost
@@ -63,6 +63,8 @@ class Membership:
         self._first_worker: messages.Register | None = None
         self._refusal_reasons: set[str] = set()
         self._waiting: dict[PeerId, messages.Register] = {}
+        self._spare_heartbeats: dict[PeerId, tuple[float, messages.Heartbeat]] = {}
+        """The latest of each waiting process, with its time."""
         self._arrival_times: dict[messages.Slot, float] = {}
         """When each slot last registered."""
         self._notified_hosts: set[str] = set()
@@ -76,6 +78,38 @@ class Membership:
     def get_members(self, role: Role) -> list[Member]:
         """Return the responsive members of `role`, by index."""
         return [member for _, member in sorted(self._by_role[role].items()) if member.is_responsive]
+
+    def list_spares(self) -> list[Spare]:
+        """Return the responsive ones, except on hosts whose processes are still starting."""
+        clock, waiting = self._clock, self._waiting
+        self._spare_heartbeats = {k: v for k, v in self._spare_heartbeats.items() if k in waiting}
+        starting_hosts = {
+            item.slot.host_id
+            for item in waiting.values()
+            if not clock.has_elapsed(self._arrival_times[item.slot], 1 / 3)
+        }
+        return [
+            Spare(peer_id, waiting[peer_id], heartbeat.script_s)
+            for peer_id, (time, heartbeat) in self._spare_heartbeats.items()
+            if (slot := waiting[peer_id].slot).role == "worker"
+            and not (clock.has_elapsed(time, 0.5) or slot.host_id in starting_hosts)
+            and peer_id not in self.eviction_reasons
+        ]
+
+    def admit_successor(self, spare: Spare, index: int) -> Member:
+        """Let `spare` run the script of worker `index`, which keeps that index for now."""
+        del self._waiting[spare.peer_id]
+        self._replace_members(spare.peer_id, spare.slot, None)
+        return self._add_member(spare.peer_id, spare.registration, index, is_successor=True)
+
+    def assign_index(self, member: Member) -> None:
+        """Any other member of that index remains only until its planned move has ended."""
+        peer = member.peer
+        self._by_role[peer.role][peer.index] = member
+        self.indexes.assign_index(member.slot, peer.index, peer.site)
+
+    def is_index_holder(self, member: Member) -> bool:
+        return self._by_role[member.peer.role].get(member.peer.index) is member
 
     def send_message(self, member: Member, message: Message) -> None:
         self._network.send_message(member.peer.peer_id, message)
@@ -167,6 +201,8 @@ class Membership:
     def handle_heartbeat(self, source: PeerId, heartbeat: messages.Heartbeat, term: int) -> None:
         if source in self._exited:
             self._exited[source] = self._clock.now
+        if source in self._waiting:
+            self._spare_heartbeats[source] = self._clock.now, heartbeat
         self.detector.handle_heartbeat(source, heartbeat, term)
 
     def handle_child_exit(self, report: messages.ChildExited) -> None:
@@ -189,7 +225,7 @@ class Membership:
             del self.eviction_reasons[oldest]
             self._network.remove_peer(oldest)
         if member := self.members.get(peer_id):
-            if SCRIPT_RESTART_REASON in reason:
+            if SCRIPT_RESTART_REASON in reason and self.is_index_holder(member):
                 self.restarting_indexes.add(member.peer.index)
             if member.is_responsive and member.peer.role != "launcher":
                 self._log_loss(member, reason)
@@ -235,7 +271,9 @@ class Membership:
 
     def _admit_process(self, source: PeerId, registration: messages.Register) -> bool:
         """Return False if the process must wait for an index."""
-        slot, now = registration.slot, self._clock.now
+        slot = registration.slot
+        if registration.is_moving:
+            self.evict_process(source, "an earlier coordinator began its move")
         if source in self.eviction_reasons:
             return True
         candidates = [
@@ -264,19 +302,31 @@ class Membership:
                 self.evict_process(source, f"another process is now {holder.peer.name}")
             return registration.index is not None
         self._replace_members(source, slot, holder)
-        address = self._network.get_address(source)
+        member = self._add_member(source, registration, index)
+        self.assign_index(member)
+        self._log_join(member)
+        return True
+
+    def _add_member(
+        self,
+        source: PeerId,
+        registration: messages.Register,
+        index: int,
+        is_successor: bool = False,
+    ) -> Member:
+        address, slot, now = self._network.get_address(source), registration.slot, self._clock.now
         peer = Peer(source, address, slot.role, index, registration.site, registration.relay_id)
         member = Member(peer, registration, now, now, now, now, registration.chunk_size)
         if status := registration.server_status:
             member.stores, member.exclusion = status.stores, status.exclusion
             member.generation = status.placement.generation if status.placement else 0
             self.server_change_time = now
-        self.members[source] = self._by_role[slot.role][index] = self._by_slot[slot] = member
-        self.indexes.assign_index(slot, index, registration.site)
+        self.members[source] = self._by_slot[slot] = member
         self._network.add_peer(peer)
-        self.send_message(member, messages.Registered(registration.session_number, peer))
-        self._log_join(member)
-        return True
+        self.send_message(
+            member, messages.Registered(registration.session_number, peer, is_successor)
+        )
+        return member
 
     def _replace_members(self, source: PeerId, slot: messages.Slot, holder: Member | None) -> None:
         if source in self.members:
@@ -403,16 +453,18 @@ class Membership:
             self.server_change_time = self._clock.now
         member.is_responsive = False
         del self.members[member.peer.peer_id], self._by_slot[member.slot]
-        del self._by_role[member.peer.role][member.peer.index]
+        if self.is_index_holder(member):
+            del self._by_role[member.peer.role][member.peer.index]
 
     def _log_loss(self, member: Member, reason: str) -> None:
         inactive_ms = self.detector.measure_inactivity_ms(member)
         event = NodeLost(member.peer.name, reason, inactive_ms, member.is_responsive)
-        self._context.events.emit(event)
+        if self.is_index_holder(member):
+            self._context.events.emit(event)
 
     def _log_join(self, member: Member) -> None:
         peer = member.peer
-        if peer.role != "launcher":
+        if peer.role != "launcher" and self.is_index_holder(member):
             self._context.events.emit(NodeJoined(peer.name, peer.site, member.slot.host_id))
 
     def _update_peer_lists(self) -> None:

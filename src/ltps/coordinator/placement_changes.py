@@ -66,6 +66,10 @@ class PlacementController:
         self._layout: Layout | None = None
         self._speeds: dict[Peer, float] = {}
 
+    @property
+    def is_changing(self) -> bool:
+        return bool(self._change) or len(self._generation.placement.routings) > 1
+
     def handle_report(
         self, member: Member, report: messages.HandoverReport | messages.StepsHeld
     ) -> None:
@@ -182,8 +186,7 @@ class PlacementController:
         self._speeds = speeds
         generation, config, model = self._generation, self._cluster.config, self._cluster.model
         current, inputs = generation.placement.routings[0], (self._eligible, self._speeds)
-        is_busy = self._change or len(generation.placement.routings) > 1
-        if is_busy or model is None or (current, inputs) == self._balanced_inputs:
+        if self.is_changing or model is None or (current, inputs) == self._balanced_inputs:
             return
         layout = self._layout = self._layout or Layout.from_config(model, config)
         sites = [config.cluster.sites[layout.get_home(i)] for i in range(layout.shard_count)]

@@ -92,6 +92,10 @@ class ReaderTracker:
         if status.generation == self._assigned.generation:
             self._statuses[member] = status
 
+    def forget_member(self, member: Member) -> None:
+        self._sent.pop(member, None)
+        self._statuses.pop(member, None)
+
     def reclaim_partition(self, partition: int, lowest_step: int) -> bool:
         """End the substitution of `partition`, and return whether its own worker may rejoin."""
         if is_reclaimed := self._end_substitution(partition, lowest_step):

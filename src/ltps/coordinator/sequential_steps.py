@@ -33,6 +33,10 @@ class SequentialSteps:
     def is_required(self) -> bool:
         return self._required_step is not None
 
+    @property
+    def required_step(self) -> int | None:
+        return self._required_step
+
     def handle_requirement(self, member: Member, requirement: SequentialStepsRequired) -> None:
         member.sequential_requirement, member.knows_sequential_requirement = requirement, True
         if self._required_step is None or requirement.step < self._required_step:

@@ -57,9 +57,14 @@ class RelayNode:
             self._exit_without_workers(self._connected_ids)
 
     def _list_admitted_ids(self, forwarder: Forwarder) -> set[PeerId]:
-        """Return the workers that every server knows to be behind this relay."""
+        """Return the workers that every server knows to be behind this relay.
+
+        A successor that has exited must hold its step too, since its source may have stopped.
+        """
         members = forwarder.roster.iterate_members()
-        return {member.peer_id for member in members if member.first_step is not None}
+        return {
+            item.peer_id for item in members if (item.first_step, item.min_step) != (None, None)
+        }
 
     def _evict_workers(self, forwarder: Forwarder, peer_ids: set[PeerId]) -> None:
         self._evicted_ids |= peer_ids

@@ -191,6 +191,8 @@ class ProcessMain:
             error = None
         if isinstance(error, JobEndedError) or (error is None and node.outcome):
             outcome = node_outcome.result()
+        elif error and node.control.is_successor:  # The worker that it was to succeed continues.
+            outcome = Outcome(ExitCode.EVICTED, f"its script raised {describe_exception(error)}")
         elif is_preempted and node.control.job_outcome is None:
             outcome = Outcome(ExitCode.EVICTED, "the script failed after a stop signal")
         elif isinstance(error, ConfigError):  # No restart helps, and the checkpoint must remain.

@@ -266,6 +266,25 @@ class TrainingScriptChanged(Event, tag="training_script_changed"):
     best_step: int
 
 
+class WorkerMoved(Event, tag="worker_moved"):
+    """From `step` on, a process on `target_host` computes the steps of worker `name`."""
+
+    generation: int
+    step: int
+    name: str
+    source_host: str
+    target_host: str
+    reason: str
+
+
+class WorkerMoveCancelled(Event, tag="worker_move_cancelled"):
+    """The process on `target_host` had the worker's name, but computed no step."""
+
+    name: str
+    target_host: str
+    reason: str
+
+
 class DrainStarted(Event, tag="drain_started"):
     name: str
 

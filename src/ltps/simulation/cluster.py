@@ -76,6 +76,7 @@ class Cluster:
         self._add_slots("coordinator", scenario.coordinator_count)
         self._add_slots("server", cluster.get_server_count())
         self._add_slots("worker", cluster.worker_count)
+        self._add_spare_hosts()
         self._add_slots("launcher", len(self.hosts) if scenario.has_launchers else 0)
         self._relay_slots: dict[Host, Slot] = {}
         for worker in self.select_slots("worker") if scenario.config.transport.host_relay else ():
@@ -98,6 +99,21 @@ class Cluster:
         for index, host in enumerate(hosts):
             address = (host.ip_address, 1024 + len(self.slots))
             self.slots.append(Slot(host, role, index, index - hosts.index(host), address))
+
+    def _add_spare_hosts(self) -> None:
+        """Their workers' slots have the indexes from `cluster.worker_count` on."""
+        count = sum(slot.host is self.hosts[0] for slot in self.select_slots("worker"))
+        sites = self._scenario.config.cluster.sites
+        for number in range(self._scenario.spare_host_count):
+            self.hosts.append(
+                host := self._create_host(len(self.hosts), sites[number % len(sites)])
+            )
+            for local_index in range(count):
+                index, address = (
+                    len(self.select_slots("worker")),
+                    (host.ip_address, 1024 + len(self.slots)),
+                )
+                self.slots.append(Slot(host, "worker", index, local_index, address))
 
     def select_slots(self, selectors: str) -> list[Slot]:
         return [
@@ -142,6 +158,12 @@ class Cluster:
         if relay_slot and (relay_slot.process is None or relay_slot.process.is_paused):
             self.schedule_start(slot)  # `connect_peer` blocks.
             return
+        is_spare = (
+            slot.role == "worker" and slot.index >= self._scenario.config.cluster.worker_count
+        )
+        if is_spare and not self._oracle.counts["trained_batches"]:
+            self.schedule_start(slot)  # The other workers get the indexes.
+            return
         peer = Peer(self._rng.randbytes(16), slot.address, slot.role, slot.index, slot.host.site)
         on_exit = functools.partial(self._handle_exit, slot)
         process = slot.process = SimulatedProcess(self._environment, peer, slot.host.clock, on_exit)
@@ -155,7 +177,7 @@ class Cluster:
             slot.host.site,
             slot.host.host_id,
             slot.local_index,
-            slot.index if has_fixed_index and slot.role != "launcher" else None,
+            slot.index if has_fixed_index and slot.role != "launcher" and not is_spare else None,
         )
         network = process.host_network
         host_context = dataclasses.replace(context, network=cast(Network, network))

@@ -11,6 +11,7 @@ from typing import Any
 
 from ltps.analysis.verification import VerificationResult, Verifier
 from ltps.control.clock import get_pre_stall_timeout
+from ltps.coordinator.generation import MOVE_REASON
 from ltps.coordinator.partial_batches import PARTIAL_BATCH_REASON
 from ltps.exchange.assignment import ExitCode, Outcome
 from ltps.link.transport.faults import FaultInjector
@@ -259,7 +260,10 @@ class Simulation:
         is_sequential |= not self.scenario.config.sync.staleness_bound
         needs_workers = is_sequential or is_inherited or reason.endswith(PARTIAL_BATCH_REASON)
         roles = ("server", "worker", "relay") if needs_workers else ("server",)
-        if self._may_have_lost_relay(faults):
+        has_failure = any(
+            fault.kind not in ("drain", *STEP_NEUTRAL_FAULT_KINDS) for fault in faults
+        )
+        if self._may_have_lost_relay(faults) or (has_failure and reason.endswith(MOVE_REASON)):
             return True
         for fault in faults:
             has_state = any(s.role in roles for s in self.cluster.select_slots(fault.target))

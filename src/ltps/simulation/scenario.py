@@ -107,6 +107,8 @@ class Scenario:
     has_start_up_faults: bool = False
     """Whether `faults` count from the launch instead of the first step."""
     hosts_per_site: int = 1
+    spare_host_count: int = 0
+    """Further hosts, in the sites in turn. Each has as many spare workers as host 0 has workers."""
     coordinator_count: int = 1
     has_launchers: bool = True
     """Without launchers, the coordinator detects dead processes by itself."""
@@ -121,7 +123,9 @@ class Scenario:
     def meets_deadline_assumptions(self) -> bool:
         """Return whether every step must meet its deadline, as long as no fault is injected."""
         return self.meets_network_assumptions() and not (
-            self.workload.straggler_probability or self.workload.lag_factors
+            self.workload.straggler_probability
+            or self.workload.lag_factors
+            or self.spare_host_count
         )
 
     def meets_network_assumptions(self) -> bool:

@@ -38,7 +38,13 @@ class TrainingScript:
         self._pushed_generation = 0
         self._substituted: dict[int, list[int]] = defaultdict(list)
         """By step: the partitions for which this worker took turns when it chose or began it."""
-        node.await_identity(self._declare_model)
+        node.await_identity(self._start_script)
+
+    def _start_script(self, identity: Peer) -> None:
+        if start_s := self._workload.options.start_s:
+            self._call_later(start_s, lambda now: self._declare_model(identity))
+        else:
+            self._declare_model(identity)
 
     def _declare_model(self, identity: Peer) -> None:
         self._identity = identity
@@ -64,6 +70,12 @@ class TrainingScript:
     def _handle_start(self, start: StepStart | None) -> None:
         step, assignment = self._workload.options.sequential_step, self._node.control.assignment
         self._start_generation = assignment.generation if assignment else 0
+        if start and start.preview:
+            stop_step = start.step + self._config.sync.prefetch_depth + 1
+            for ahead in range(start.step, stop_step) if start.preview == "prefetch" else ():
+                self._prefetch_rows(ahead)
+            self._begin_step()
+            return
         is_plain = start and not start.is_restore and start.step < self._stop_step
         if is_plain and (step is None or self._is_sequential):
             self._require_sequential_steps(start)
@@ -134,6 +146,14 @@ class TrainingScript:
             node.submit_state(self._capture_state())
         if self._is_sequential:
             node.submit_record(self._capture_state())
+        if start.is_handover:
+            state = self._capture_state() if node.control.is_sequential else None
+            node.hand_over(state, lambda _: self._load_batch(start))
+        else:
+            self._load_batch(start)
+
+    def _load_batch(self, start: StepStart) -> None:
+        node, workload = self._node, self._workload
         self._partition = self._choose_partition(start.step)
         partitions = [self._identity.index, *self._substituted.pop(start.step)]
         self._oracle.record_read(self._get_generation(start), start.step, partitions)
@@ -170,6 +190,9 @@ class TrainingScript:
         max_factor = 10 if self._rng.random() < options.straggler_probability else 1.1
         lag_factor = options.lag_factors.get(self._identity.index, 1)
         duration_s = options.compute_s * lag_factor * self._rng.uniform(0.9, max_factor)
+        if options.get_script_time:
+            context = self._node.context
+            duration_s = options.get_script_time(context.host_id, context.local_index, start.step)
         self._script_s, self._weight_s = duration_s, 0.0
         # As in `Trainer.minimize_loss`. In a quarter of the steps, every second worker splits.
         if options.weight_gradient_fraction and start.step % 4 < 2 + self._identity.index % 2:

@@ -7,6 +7,7 @@ gradients. `weights` and `embeddings` get random gradients, so that each
 version and its optimizer state are distinct.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -37,6 +38,10 @@ class WorkloadOptions:
     """Of a step that takes up to 10 times `compute_s`."""
     lag_factors: dict[int, float] = field(default_factory=dict)
     """By worker index: how many times `compute_s` each of its steps takes."""
+    get_script_time: Callable[[str, int, int], float] | None = None
+    """By host id, local index and step. It replaces the three options above."""
+    start_s: float = 0.0
+    """From a worker's identity to the declaration of its model."""
     non_finite_probability: float = 0.0
     flush_probability: float = 0.0
     """Of a step that is announced as possibly the last, as at the end of an epoch."""

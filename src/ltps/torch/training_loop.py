@@ -225,6 +225,8 @@ class TrainingLoop:
                 if steps.is_last_loop and steps.data_end is DataEnd.CERTAIN:
                     self._client.set_loop_progress(None)
                 steps.finish_steps()
+            elif start.preview == "standby":
+                steps.begin_step()
             elif not steps.is_step_open:
                 if start.generation != self._state.generation:
                     self._restore_generation(start)
@@ -239,7 +241,10 @@ class TrainingLoop:
                 if self._is_at_restored_position(start):  # A skipped batch stands for that step's.
                     steps.step_index = max(self._state.trained_version - 1, 0)
                 has_batch = yield from self._state.seek_step(start.step, steps.is_last_loop)
-                if has_batch:
+                if has_batch and start.preview:
+                    self._prefetcher.request_rows(batches, start.step)
+                    steps.begin_step()
+                elif has_batch:
                     steps.open_step(start, batches)
                 elif steps.is_last_loop:
                     self._check_position_reached()

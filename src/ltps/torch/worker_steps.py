@@ -23,7 +23,7 @@ from ltps.torch.model.schedule import Schedule
 from ltps.torch.restore.local_state import LocalState
 from ltps.torch.restore.loop_state import LoopState
 from ltps.torch.restore.random_state import GeneratorSet, States
-from ltps.torch.restore.step_recorder import StepRecorder
+from ltps.torch.restore.step_recorder import RecordError, StepRecorder
 from ltps.worker.client import JobEndedError, WorkerClient
 from ltps.worker.node import StepStart
 
@@ -302,19 +302,35 @@ class WorkerSteps:
         self.state.variables.load_due_record()
         self._schedule.seek_step(start.step)
         self._prefetcher.request_rows(source, start.step)
-        self.offer_state(is_thorough=start.needs_state)
+        self.offer_state(is_thorough=start.needs_state or start.is_handover)
         earlier = self._offered_state if self._must_repeat_lookups() else None
         encode = earlier and self.state.advance_snapshot(earlier)
         if start.needs_state:
             self._pending_states.append((encode or self.state.take_snapshot())())
             self._schedule.save_snapshot()
         self._record_step(start, encode or self.state.encode_record)
+        if start.is_handover and not self.state.divergence.problem:
+            self._submit_pending_states()
+            self._client.hand_over(lambda: self._encode_handover(source, encode))
         self.is_step_open, self.data_end, self._may_repeat_last_step = True, None, False
         self._step_random_states = {} if self.is_sequential else GeneratorSet().get_states()
+
+    def _encode_handover(
+        self, source: BatchSource, encode: Callable[[], WorkerState] | None
+    ) -> WorkerState | str:
+        """Return the state before the open step, or why no spare can continue from it at once."""
+        if isinstance(source, LoaderSource) and source.is_stream:
+            return "a spare would have to read the loader's stream again, which has no state_dict"
+        try:
+            self.state.encode_record()
+        except RecordError as error:
+            return str(error)
+        return self.recorder.problem or (encode or self.state.take_snapshot())()
 
     def _record_step(self, start: StepStart, encode: Callable[[], WorkerState]) -> None:
         if self.is_sequential:
             is_required = start.is_restore or self._client.is_checkpoint_step(start.step)
+            is_required |= start.is_handover
             self.recorder.record_step(start.step, encode, is_required)
 
     def offer_state(self, is_mid_iteration: bool = False, is_thorough: bool = False) -> None:

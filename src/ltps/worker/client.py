@@ -29,6 +29,7 @@ from ltps.worker.control import WorkerControl
 from ltps.worker.node import StepStart, WorkerNode
 from ltps.worker.optimizer_snapshots import SnapshotSource
 from ltps.worker.script_clock import ScriptClock
+from ltps.worker.speed import PROBE_INTERVAL_S, measure_probe
 
 OUTCOME_POLL_INTERVAL_S = 0.05
 
@@ -70,6 +71,7 @@ class WorkerClient:
         node.control.get_replayed_count = lambda: self.script_clock.replayed_batch_count
         self._identity: Peer | None = None
         self._process_id = os.getpid()
+        self._probe_time = time.monotonic() + PROBE_INTERVAL_S
         self._start: StepStart | None = None
         self._requested_rows: dict[str, RowLookup] = {}
         self.on_finished: Callable[[], None] = lambda: None
@@ -77,7 +79,11 @@ class WorkerClient:
         self.events = node.context.events
 
     @script_clock.exclude_time()
-    def _run_operation(self, start: Callable[[Callable[[Any], None], float], Any]) -> Any:
+    def _run_operation(
+        self,
+        start: Callable[[Callable[[Any], None], float], Any],
+        on_wait: Callable[[], None] = lambda: None,
+    ) -> Any:
         """Call `start(set_result, now)` on the node's thread and wait for the result."""
         if os.getpid() != self._process_id:
             raise RuntimeError(
@@ -100,6 +106,13 @@ class WorkerClient:
             except TimeoutError:
                 if self._node.is_closed and self._node.outcome:
                     raise JobEndedError(self._node.outcome) from None
+                on_wait()
+
+    def _probe_speed(self) -> None:
+        if time.monotonic() >= self._probe_time:
+            duration_s, add_sample = measure_probe(), self._node.control.probe_times.add_sample
+            self._loop.call_soon(functools.partial(add_sample, duration_s))
+            self._probe_time = time.monotonic() + PROBE_INTERVAL_S
 
     def _continue_unwinding(self) -> None:
         if self.is_restarting:  # A bare `except` has caught the earlier one.
@@ -108,7 +121,7 @@ class WorkerClient:
     def wait_for_identity(self) -> Peer:
         if self._identity is None:
             identity: Peer = self._run_operation(
-                lambda set_result, _: self._node.await_identity(set_result)
+                lambda set_result, _: self._node.await_identity(set_result), self._probe_speed
             )
             configure_child_processes(self.config, identity.index)
             self._identity = identity
@@ -308,6 +321,14 @@ class WorkerClient:
         # Until the loop has sent the gradient, the script's Python code would delay it.
         self._run_operation(lambda set_result, _: self._loop.call_soon(set_result))
         return not gradient.refused_row_count
+
+    def hand_over(self, encode: Callable[[], WorkerState | str]) -> None:
+        """Answer `StepStart.is_handover`. It returns only if this worker must compute the step.
+
+        `encode` returns the state before the step, or why no successor could continue from it.
+        """
+        state = encode() if self._node.control.is_sequential else None
+        self._run_operation(lambda set_result, _: self._node.hand_over(state, set_result))
 
     def submit_state(self, state: WorkerState) -> None:
         self._loop.call_soon(lambda _: self._node.submit_state(state))

@@ -11,6 +11,7 @@ from ltps.checkpoint.format import CheckpointError
 from ltps.checkpoint.replication import PartExchange, PartRangeRequest
 from ltps.config.schema import DataScope
 from ltps.control import messages
+from ltps.control.move_messages import MoveOrder, MoveProgressed
 from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.placement_messages import DepartureRequested
 from ltps.control.reader_messages import PartitionsAssigned, ReaderStatus
@@ -22,6 +23,7 @@ from ltps.control.script_messages import (
     FinalBuffersRequested,
 )
 from ltps.control.sequential_messages import (
+    BEFORE_FIRST_STEP,
     GenerationEntered,
     SequentialStepsConfirmed,
     SequentialStepsRequired,
@@ -36,6 +38,7 @@ from ltps.worker.initial_value_source import InitialValueSource
 from ltps.worker.optimizer_snapshots import OptimizerSnapshots
 from ltps.worker.rotation import PartitionRotation
 from ltps.worker.script_session import ScriptSession
+from ltps.worker.speed import DurationWindow
 from ltps.worker.step_records import StepRecords
 
 SECOND_TRAINER_MESSAGE = (
@@ -72,6 +75,9 @@ class WorkerControl(ScriptSession):
         """Set by the owner: whether the script is blocked in a call to this node."""
         self.get_retained_steps: Callable[[], RetainedSteps | None] = lambda: None
         """Set by the owner. None unless the script has begun a step since the latest restore."""
+        self.handle_move_order: Callable[[MoveOrder], None] = lambda order: None
+        self.script_times, self.probe_times = DurationWindow(), DurationWindow()
+        """Filled by the owner; the second one only while this process is a spare."""
         self._rotation: PartitionRotation | None = None
         self._data_scope: DataScope = "worker"
         self.reader_orders = PartitionsAssigned(0, 0, {}, False)
@@ -138,6 +144,17 @@ class WorkerControl(ScriptSession):
             self.is_sequential = True
             self._send_persistent(SequentialStepsRequired(step, self.last_jump))
             self._send_persistent(GenerationEntered(self._entered_generation))
+
+    def inherit_confirmation(self, generation: int, sequential_step: int) -> None:
+        """The successor in a planned move gets its source's state, and so misses no step."""
+        self.last_jump, self._confirmed_generation = (generation, BEFORE_FIRST_STEP), generation
+        self.require_sequential_steps(sequential_step)
+
+    def send_move_report(self, report: MoveProgressed) -> None:
+        self._send_to_leader(report)
+
+    def _get_script_time(self) -> float:
+        return (self.script_times if self.identity else self.probe_times).compute_median()
 
     @property
     def is_awaiting_confirmation(self) -> bool:
@@ -240,6 +257,9 @@ class WorkerControl(ScriptSession):
             self._send_persistent(messages.WorkerFinished(self._generation, step, has_changed))
 
     def report_failure(self, exit_code: ExitCode, reason: str) -> None:
+        if self.is_successor:  # The worker that it was to succeed continues.
+            self.leave_job(reason)
+            return
         is_state_valid = exit_code in (ExitCode.STOP_TIME, ExitCode.TERMINATED, ExitCode.FAILED)
         should_save = is_state_valid and self.job_outcome is None
         self.request_stop(exit_code, reason, should_save)
@@ -374,6 +394,8 @@ class WorkerControl(ScriptSession):
                 self._submit_offered_state(self.checkpoint_step)
             case RewindQueried():
                 self._send_to_leader(self._offer_gradients(message.generation))
+            case MoveOrder():
+                self.handle_move_order(message)
             case DepartureRequested():
                 self.is_departing = True
             case PartitionsAssigned():
@@ -433,7 +455,7 @@ class WorkerControl(ScriptSession):
         self._unconfirmed_states.clear()
         self._sent_states.clear()
         self._has_finished = self._is_immediate = self._is_validated = False
-        self._is_loading, self.first_step = not self.is_initial_worker, None
+        self._is_loading, self.first_step = not (self.is_initial_worker or self.is_successor), None
 
     def _set_last_jump(self, step: int) -> None:
         self.last_jump = self._generation, step

@@ -36,6 +36,7 @@ from ltps.tensors.alignment import allocate_rows
 from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Ids, Layout, Values
 from ltps.tensors.model import Hyperparameters, ModelSpec, NormLimit
 from ltps.worker.control import SUBSTITUTION_REASON, WorkerControl
+from ltps.worker.move import MoveParticipant, Preview
 from ltps.worker.renormalization import RowRenormalizer
 
 DEPARTURE_DELAY_S = 0.1
@@ -64,6 +65,10 @@ class StepStart:
     """Follows the last step of this worker's earlier incarnations; at least `first_step`."""
     is_rejoining: bool = False
     """Whether this is the first step of a worker that joined a running generation."""
+    preview: Preview | None = None
+    """If set, the script may not compute the step yet."""
+    is_handover: bool = False
+    """Whether the script must call `hand_over` before it computes the step."""
 
 
 class WorkerNode:
@@ -84,6 +89,7 @@ class WorkerNode:
         self.control.is_script_waiting = lambda: self._operation is not None
         self._relay_paths = RelayPathChecker(context.network, context.config.cluster)
         self._renormalizer = RowRenormalizer()
+        self._move = MoveParticipant(context, self.control)
         self._assignment: Assignment | None = None
         self._data_plane: WorkerExchange | None = None
         self._steps: RetainedSteps
@@ -202,6 +208,11 @@ class WorkerNode:
         """
 
         def try_begin(now: float) -> float | None:
+            if self._data_plane and self.control.is_successor:
+                if (start := self._preview_step(self._data_plane)) is None:
+                    return math.inf
+                on_ready(start)
+                return None
             if (plane := self._data_plane) is None or not self._may_proceed(plane, now):
                 return math.inf
             if self._must_await_confirmation():
@@ -223,6 +234,30 @@ class WorkerNode:
         if plane := self._data_plane:
             plane.phases.end_phase(plane.step, "data")
         self._operation = try_begin
+
+    def _preview_step(self, plane: WorkerExchange) -> StepStart | None:
+        if (preview := self._move.select_preview(plane)) is None:
+            return None
+        plane.read_dense(self.dense)
+        self._caller_generation, self.control.has_script_started = plane.script_generation, True
+        states, steps = self.control.restored_states, (plane.context.first_step, plane.step)
+        return StepStart(
+            plane.script_generation,
+            plane.step,
+            self.dense,
+            True,
+            states,
+            False,
+            {},
+            *steps,
+            True,
+            preview,
+        )
+
+    def hand_over(self, state: WorkerState | str | None, on_ready: Callable[[None], None]) -> None:
+        """Leave the open step to a successor. `on_ready` is called only if the move has failed."""
+        plane = self._get_caller_data_plane() if self._move.hand_over(state) else None
+        self._operation = lambda now: math.inf if plane is self._data_plane else on_ready(None)
 
     def _depart(self, plane: WorkerExchange, now: float) -> float:
         """Exit between two batches, since only a rollback removes a part of one."""
@@ -283,10 +318,15 @@ class WorkerNode:
         is_rejoining = is_restore and (
             self.control.lacks_record or not self.control.is_initial_worker
         )
+        first_step = plane.context.first_step
+        if self._move.has_taken_over:
+            self._move.has_taken_over, is_restore = False, True
+            is_rejoining = not self.control.is_sequential
+            first_step = first_step if is_rejoining else plane.step
         self.control.record_step_start(plane.step)
         states = self.control.restored_states if is_restore else {}
         if is_restore:
-            self._restored_step = plane.context.first_step
+            self._restored_step = first_step
         return StepStart(
             plane.script_generation,
             plane.step,
@@ -298,6 +338,7 @@ class WorkerNode:
             self._restored_step,
             plane.first_absent_step,
             is_rejoining,
+            is_handover=self._move.is_handover_step(plane.step),
         )
 
     def get_partition(self, step: int) -> int:
@@ -338,7 +379,8 @@ class WorkerNode:
         def try_complete(now: float) -> float | None:
             nonlocal plane
             timer = None
-            if plane is None and (plane := self._get_caller_data_plane()):
+            is_due = plane is None and not self.control.is_successor
+            if is_due and (plane := self._get_caller_data_plane()):
                 self._renormalizer.replace_requests(plane.context, table, ids)
                 self.control.renormalized_version = plane.context.generation, plane.step
                 self._steps.exclude_step(plane.step, "has applied max_norm to rows since then")
@@ -420,6 +462,8 @@ class WorkerNode:
             push = StepPush(
                 gradient, hyperparameters, is_last, is_flush, partition, norm_limit, idle_count
             )
+            if (duration_s := plane.measure_script_time(now)) is not None:
+                self.control.script_times.add_sample(duration_s, now)
             self._steps.push_gradient(push, now)
 
     def push_idle_step(self, now: float) -> None:
@@ -440,7 +484,7 @@ class WorkerNode:
         With `arrays`, it gets `ScriptSession.summed_arrays` instead.
         """
         control = self.control
-        if (plane := self._get_caller_data_plane()) is None:
+        if (plane := self._get_caller_data_plane()) is None or control.is_successor:
             on_ready(values if arrays is None else arrays)
             return
         control.enter_generation()
@@ -457,6 +501,9 @@ class WorkerNode:
 
     def fetch_buffers(self, index: int, on_ready: Callable[[bytes | None], None]) -> None:
         control, plane = self.control, self._get_caller_data_plane()
+        if control.is_successor:
+            on_ready(None)
+            return
         if plane:
             control.request_buffers(
                 BuffersRequested(plane.context.generation, self._steps.step, index)
@@ -508,7 +555,7 @@ class WorkerNode:
                 on_finished()
                 return None
             plane.record_script_end(now)
-            if not self.control.may_leave(plane.step):
+            if self.control.is_successor or not self.control.may_leave(plane.step):
                 return math.inf
             plane.leave()
             if reported_plane is not plane and plane.is_drained:
@@ -554,6 +601,7 @@ class WorkerNode:
         else:
             self._steps.continue_in(plane)
         self._data_plane = plane
+        self._move.set_plane(plane)
         self._wait_start_time = self._reader_wait_start_time = None
 
     def poll(self, now: float) -> float:
@@ -567,6 +615,7 @@ class WorkerNode:
         if self._operation and not (self.outcome or is_resending):
             timer = self._poll_operation(self._operation, now)
         if self._data_plane:
+            self._move.poll(now)
             self._data_plane.limit_empty_steps(self.control.get_wait_step())
             timer = min(timer, self._data_plane.send_pending(now))
             self.control.report_first_step(

@@ -124,6 +124,8 @@ class Forwarder(Hop):
         self._workers = {worker.peer_id: worker for worker in workers}
         self._evicted_ids |= evicted_ids
         relay_ids = {worker.relay_id for worker in workers}
+        if not self._is_relay:
+            self.roster.remove_succeeded_clients(self._get_settled_step())
         for peer_id, client in self.roster.clients.items():
             if client.is_removed:
                 continue
@@ -212,14 +214,14 @@ class Forwarder(Hop):
             lacking_step = (
                 max(stop_step, first_step) if incomplete_step is None else incomplete_step
             )
-        if lacking_step < due_stop_step:
+        if lacking_step >= due_stop_step:
+            lacking_step = math.inf
+        elif member.first_step is not None or member.min_step is None:  # Else its move has failed.
             worker = member.index, member.peer_id.hex()
             steps = int(lacking_step), int(min(self._open_step, due_stop_step))
             context.events.emit(
                 WorkerDropped(context.generation, self._log.shards[0], *worker, *steps)
             )
-        else:
-            lacking_step = math.inf
         stop_step = int(min(stop_step, due_stop_step))
         delivery = Delivery(f"worker:{member.index}", stop_step, lacking_step)
         self.deliveries[member.peer_id] = delivery

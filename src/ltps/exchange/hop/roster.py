@@ -61,7 +61,12 @@ class Roster:
         joining = [member for member in self.iterate_members() if member.first_step is None]
         offers, self.offers = self.offers, {}
         for member in joining:
-            if offer := offers.get(member.peer_id) or self._create_offer(member, open_step):
+            offer = offers.get(member.peer_id)
+            if (step := member.min_step) is not None and not (
+                offer and offer.first_absent_step == step
+            ):
+                offer = JoinOffer(max(open_step, step), step)
+            if offer := offer or self._create_offer(member, open_step):
                 self.offers[member.peer_id] = offer
         self.hold_step = min((item.first_step for item in self.offers.values()), default=math.inf)
 
@@ -74,6 +79,25 @@ class Roster:
                     return None
                 absent_step = max(absent_step, other.stop_step)
         return JoinOffer(max(open_step, absent_step), absent_step)
+
+    def remove_succeeded_clients(self, settled_step: int) -> None:
+        """Forget the removed clients whose workers all have a later process, as after moves."""
+        if not self.removed_members:
+            return
+        first_steps: dict[int, int] = {}
+        for item in self.iterate_members():
+            if item.min_step is not None and item.first_step is not None:
+                first_steps[item.index] = max(first_steps.get(item.index, 0), item.first_step)
+
+        def is_succeeded(member: Member) -> bool:
+            step = min(first_steps.get(member.index, -1), settled_step)
+            return member.stop_step is not None and member.stop_step <= step
+
+        self.clients = {
+            key: client
+            for key, client in self.clients.items()
+            if not (client.is_removed and all(map(is_succeeded, client.members.values())))
+        }
 
     def compute_absent_steps(self, stop_step: int) -> dict[int, int]:
         """Return `absent_steps` for the routing that starts at `stop_step`."""

@@ -18,6 +18,8 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     stop_step: int | None = None
     delivery: Delivery | None = None
     """Set by its first hop once it is evicted."""
+    min_step: int | None = None
+    """Of the successor in a planned move, which joins while its source is still due."""
 
     def is_due(self, step: int) -> bool:
         has_begun = self.first_step is not None and self.first_step <= step
@@ -45,7 +47,10 @@ class JoinOffer(msgspec.Struct, frozen=True, array_like=True):
     first_step: int
     """No hop closes this step until it knows the worker's first step, which is not earlier."""
     first_absent_step: int
-    """No earlier process of the worker contributed this or a later step of the generation."""
+    """No earlier process of the worker contributed this or a later step of the generation.
+
+    For a successor, it is the `Member.min_step` that the offer answers.
+    """
     is_provisional: bool = False
     """An owner has not started its routing, so the worker may still join the previous one."""
 

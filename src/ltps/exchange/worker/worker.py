@@ -41,6 +41,8 @@ from ltps.tensors.layout import Ids, Values
 from ltps.tensors.model import Hyperparameters, NormLimit
 from ltps.tensors.shard_state import can_split_step
 
+_STANDBY_STEP = 1 << 62
+
 
 class WorkerExchange:
     def __init__(self, context: Context, is_initial: bool, script_generation: int) -> None:
@@ -104,7 +106,7 @@ class WorkerExchange:
 
     @property
     def has_left(self) -> bool:
-        return self._member.stop_step is not None
+        return self._member.stop_step is not None and self._stop_step <= self.step
 
     @property
     def averaged_norm(self) -> tuple[int, float] | None:
@@ -134,10 +136,29 @@ class WorkerExchange:
         if not isinstance(message, HopState) or message.generation != self.context.generation:
             return
         self._upstream.handle_state(source, message)
-        if self.next_step is None and (offer := self._upstream.get_offer(self._member.peer_id)):
+        is_rejoining = self.next_step is None and self._member.min_step is None
+        if is_rejoining and (offer := self._upstream.get_offer(self._member.peer_id)):
             self.next_step = int(min(offer.first_step, self._stop_step))
             self.first_absent_step = offer.first_absent_step
             self._member = msgspec.structs.replace(self._member, first_step=self.next_step)
+
+    def hold_step(self, min_step: int = _STANDBY_STEP) -> None:
+        """As a successor, keep all hops from closing a step from `min_step` on."""
+        self._member = msgspec.structs.replace(self._member, min_step=min_step)
+
+    def get_held_step(self) -> int | None:
+        """Return None until all hops have answered a `hold_step` with a `min_step`."""
+        offer = self._upstream.get_offer(self._member.peer_id)
+        is_current = offer and offer.first_absent_step == self._member.min_step != _STANDBY_STEP
+        return offer.first_step if offer and is_current else None
+
+    def take_over(self) -> None:
+        self._member = msgspec.structs.replace(self._member, first_step=self.step)
+
+    def hand_over(self) -> None:
+        """Unlike after `leave`, a later generation may need this worker's next step."""
+        self._send_private_rows()
+        self._member = msgspec.structs.replace(self._member, stop_step=self.step)
 
     def handle_payload(self, source: PeerId, tag: int, payload: Payload) -> None:
         if self.context.read_level(tag) is None:
@@ -318,10 +339,15 @@ class WorkerExchange:
         )
         self._push_time, self.wait_s, self.script_s, self._last_shard = now, 0.0, None, None
 
+    def measure_script_time(self, now: float) -> float | None:
+        """Return the seconds in the user's script since the previous push."""
+        if self.script_s is None and self._push_time is not None:
+            return max(now - self._push_time - self.wait_s, 0)
+        return self.script_s
+
     def record_script_end(self, now: float) -> None:
         """The script has ended its loop without another push."""
-        if self.script_s is None and self._push_time is not None:
-            self.script_s = max(now - self._push_time - self.wait_s, 0)
+        self.script_s = self.measure_script_time(now)
 
     def leave(self) -> None:
         """Tell every hop that this worker pushes no further step."""

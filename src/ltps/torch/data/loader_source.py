@@ -98,6 +98,10 @@ class LoaderSource:
         has_ended = count == self._adapter.batch_count or reader.has_ended()
         return reader.epoch, math.inf if has_ended else count
 
+    @property
+    def is_stream(self) -> bool:
+        return self._adapter.is_stream
+
     def open_loop(
         self, loader: Iterable[Any], epoch_count: float, needs_next_batch: bool, is_last_loop: bool
     ) -> None:
