@@ -14,7 +14,7 @@ from ltps.simulation.workload import WorkloadOptions
 
 WORKER_COUNT, STEP_COUNT = 6, 60
 SLOW_HOST, SPARE_HOST = "host-1", "host-4"
-PHASES = [stage.name.lower() for stage in _Stage] + ["handed_over", "started"]
+PHASES = [stage.name.lower() for stage in _Stage] + ["handed_over", "drained"]
 
 
 def create_simulation(

@@ -294,7 +294,7 @@ class Membership:
         is_new_worker = slot.role == "worker" and registration.index is None
         if is_new_worker and index is not None and not self.can_read_partition(registration, index):
             index = self._find_unread_partition(registration)
-        if index is None:
+        if index is None or (is_new_worker and self._may_have_other_holder(index, slot)):
             return False
         holder = self._by_role[slot.role].get(index)
         if holder and holder.slot != slot and holder.is_responsive:
@@ -306,6 +306,12 @@ class Membership:
         self.assign_index(member)
         self._log_join(member)
         return True
+
+    def _may_have_other_holder(self, index: int, slot: messages.Slot) -> bool:
+        """A spare may register with a new leader before any process that shows a running job."""
+        is_early = self.is_incomplete() or not self._clock.has_elapsed(self._start_time, 0.5)
+        is_foreign = self.indexes.find_index(slot) != index and index not in self._by_role["worker"]
+        return is_early and is_foreign and not self.indexes.is_unused_worker_index(index)
 
     def _add_member(
         self,

@@ -98,12 +98,14 @@ class WorkerMover:
     def handle_report(self, member: Member, message: messages.MoveProgressed) -> None:
         for host_move in self._host_moves:
             for move in host_move.moves:
-                if member in (move.source, move.successor):
+                if member is move.successor and message.problem:
+                    self._problem = message.problem
+                elif member in (move.source, move.successor):
                     move.phases[message.phase] = message.step
                     if message.phase == "handed_over" and not self._is_lost(move.successor):
                         self._commit_move(host_move, move, message)
                     elif message.problem:
-                        self._problem = move.cancel_reason = message.problem
+                        self._problem = message.problem
 
     def _commit_move(
         self, host_move: _HostMove, move: _Move, report: messages.MoveProgressed
@@ -154,8 +156,8 @@ class WorkerMover:
         return self._membership.is_lost(member.peer.peer_id)
 
     def _find_cancel_reason(self, host_move: _HostMove, is_ending: bool) -> str | None:
-        if is_ending:
-            return "the job is ending"
+        if is_ending or self._problem:
+            return self._problem or "the job is ending"
         for move in host_move.moves:
             source, successor = move.source, move.successor
             if self._is_lost(successor):
@@ -277,9 +279,17 @@ class WorkerMover:
                 self._membership.evict_process(move.successor.peer.peer_id, reason)
         self._host_moves = []
 
+    def _find_problem(self) -> str | None:
+        """Return why no worker of this job can move."""
+        if self._cluster.config.data.scope == "worker":
+            return 'no other host can read its partition, since data.scope = "worker"'
+        if self._cluster.model and self._cluster.model.has_worker_optimizers:
+            return "the workers run an optimizer, whose state a spare lacks"
+        return self._problem
+
     def _start_moves(self, generation: RunningGeneration) -> None:
         config, policy = self._cluster.config, self._policy
-        spares = self._membership.list_spares() if config.data.scope != "worker" else []
+        spares = self._membership.list_spares()
         if not (spares or self._requests):
             return
         busy_hosts = {
@@ -302,17 +312,15 @@ class WorkerMover:
         if (
             config.cluster.move_slow_workers
             and remaining_count >= _MIN_REMAINING_STEP_COUNT
-            and not self._problem
+            and not self._find_problem()
             and (selection := policy.select_move(workers, spares, busy_hosts))
         ):
             self._add_host_move(*selection)
 
     def _start_drain(self, sources: list[Member], spares: list[Spare]) -> None:
-        first, error = sources[0], None
+        first, error = sources[0], self._find_problem()
         if any(self._is_lost(item) or item.finish for item in sources):
             error = "it was lost, or has no data left"
-        elif self._cluster.config.data.scope == "worker":
-            error = 'no other host can read its partition, since data.scope = "worker"'
         if error is None and (pairs := self._policy.select_spares(sources, spares)):
             self._add_host_move(pairs, "it was drained")
         elif error or (
