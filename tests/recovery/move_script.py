@@ -1,7 +1,7 @@
 """A job for planned moves. Arguments: the kind of source, and a directory of marker files.
 
 The script sleeps longer on a host whose environment has IS_SLOW_HOST, and fails on one with
-IS_BROKEN_HOST. It trains slowly until the marker `released` exists.
+IS_BROKEN_HOST. It trains ever more slowly until the marker `released` exists.
 """
 
 import os
@@ -49,7 +49,9 @@ with Trainer(model, optimizers, get_ids=lambda batch: {"0.weight": batch[0]}) as
     for batches in generate_epochs(trainer):
         for ids, targets in batches:
             if not (marker_directory / "released").exists():
-                time.sleep(0.6 if "IS_SLOW_HOST" in os.environ else 0.2)
+                time.sleep(
+                    (0.6 if "IS_SLOW_HOST" in os.environ else 0.2) * 1.02**trainer.step_index
+                )
             loss = nn.functional.mse_loss(model(ids), targets)
             if kind == "loader":
                 mean_loss = 0.9 * mean_loss + 0.1 * loss.item()

@@ -5,13 +5,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.support.jobs import JobRunner, run_ltps
+from tests.support.jobs import JobRunner, run_ltps, wait_until
 
 SCRIPT = Path(__file__).with_name("move_script.py")
 SETTINGS = {
     "cluster.worker_count": 4,
     "cluster.failure_timeout_s": 10,
-    "job.step_count": 600,
+    "job.step_count": 160,
+    "transport.encoding": "fp32",
     "sync.staleness_bound": 0,
 }
 
@@ -36,6 +37,16 @@ def finish_job(jobs, job):
     return job.load_model()
 
 
+def drain_worker(job, name):
+    """Repeat the command until the spare has started."""
+
+    def run_command():
+        result = run_ltps("drain", job.output_directory, name, expected_exit_code=None)
+        return None if "too few spare workers" in result.stderr else result
+
+    return wait_until(run_command)
+
+
 @pytest.fixture(scope="module", params=["function", "loader"])
 def reference(request, tmp_path_factory):
     with JobRunner(tmp_path_factory.mktemp("reference")) as jobs:
@@ -55,16 +66,17 @@ def test_command_drains_a_worker(jobs, reference):
     kind, expected = reference
     job, job_file = start_cluster(jobs, kind, **{"cluster.move_slow_workers": False})
     jobs.start_node(job_file, "spare", worker_count=1)
-    assert run_ltps("drain", job.output_directory, "worker:0").stdout == "drained worker:0\n"
+    assert drain_worker(job, "worker:0").stdout == "drained worker:0\n"
     assert [event["name"] for event in job.read_events("worker_moved")] == ["worker:0"]
     for name, values in finish_job(jobs, job).items():
-        np.testing.assert_allclose(values, expected[name], atol=1e-3)
+        np.testing.assert_allclose(values, expected[name], atol=1e-4)
 
 
 def test_failing_spare_leaves_the_worker_in_place(jobs):
     job, job_file = start_cluster(jobs, "function", **{"cluster.move_slow_workers": False})
     jobs.start_node(job_file, "spare", worker_count=1, environment={"IS_BROKEN_HOST": "1"})
-    result = run_ltps("drain", job.output_directory, "worker:3", expected_exit_code=1)
+    result = drain_worker(job, "worker:3")
+    assert result.returncode == 1
     assert "this host lacks the data" in result.stderr
     finish_job(jobs, job)
     assert not job.read_events("worker_moved") + job.read_events("node_lost")

@@ -106,7 +106,7 @@ class DrainTracker:
         else:
             running = format_names(member.peer.name for member in self._cluster.servers)
             return DrainEnded(
-                [], f"{node!r} is no worker, server or host of this job, which has {running}"
+                [], f"{node!r} is no server, worker or host of this job, which has {running}"
             )
         if all(member in self._drained for member in servers):
             return DrainEnded(names, None)

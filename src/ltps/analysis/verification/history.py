@@ -158,6 +158,7 @@ class History:
 
     def describe_gaps(self) -> list[str]:
         logs = self.list_logs("coordinator") + self.list_logs("server") + self.list_logs("worker")
+        logs = [log for log in logs if log.node != "worker"]  # A spare has no index, and no step.
         gaps = []
         if open_logs := [log.node for log in logs if not log.header.is_end_of_log]:
             gaps.append(
