@@ -16,7 +16,8 @@ def test_drain_waits_for_its_restarting_server_until_the_stall_timeout():
     cluster.config.cluster.stall_timeout_s = 300
     membership = cluster.membership
     membership.is_incomplete.return_value = False
-    tracker, others = DrainTracker(cluster), [create_server(0), create_server(1)]
+    membership.get_members.return_value = []
+    tracker, others = DrainTracker(cluster, Mock()), [create_server(0), create_server(1)]
 
     def advance_drains(now, *servers):
         cluster.clock.now, cluster.servers = now, [*others, *servers]

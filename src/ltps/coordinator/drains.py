@@ -82,6 +82,8 @@ class DrainTracker:
                 self._moves.request_moves(self._workers[client])
         workers, errors = self._workers[client], self._moves.drain_errors
         is_worker = bool(workers) and node == workers[0].peer.name
+        if node.startswith("worker:") and not is_worker:
+            return DrainEnded([], f"this job has no running {node}")
         result = (
             DrainEnded([], None) if is_worker else self._drain_servers(client, node, generation)
         )
@@ -105,9 +107,7 @@ class DrainTracker:
             return None  # Its launcher restarts it, and it would then take its work back.
         else:
             running = format_names(member.peer.name for member in self._cluster.servers)
-            return DrainEnded(
-                [], f"{node!r} is no server, worker or host of this job, which has {running}"
-            )
+            return DrainEnded([], f"{node!r} is no server or host of this job, which has {running}")
         if all(member in self._drained for member in servers):
             return DrainEnded(names, None)
         if all(item in servers or item.exclusion == "drain" for item in self._cluster.servers):

@@ -19,7 +19,7 @@ from ltps.control.placement_messages import (
 )
 from ltps.control.reader_messages import ReaderStatus
 from ltps.control.rewind_messages import GradientsOffered, ShardsOffered
-from ltps.control.script_messages import ScriptRequest
+from ltps.control.script_messages import MetricsOffered, ScriptRequest
 from ltps.control.sequential_messages import GenerationEntered, SequentialStepsRequired
 from ltps.control.transfer_progress import TransferProgressed
 from ltps.control.warm_start_messages import WarmStartInspected
@@ -225,6 +225,8 @@ class JobController:
                 self._placement.handle_report(member, message)
             case RoutingStarted():
                 member.started_routing = message
+            case MetricsOffered() if not self._membership.is_index_holder(member):
+                self._moves.answer_call(member, message)
             case MoveProgressed():
                 self._moves.handle_report(member, message)
             case DrainRequested():

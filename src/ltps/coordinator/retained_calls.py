@@ -86,6 +86,12 @@ class RetainedCalls:
             self._byte_count -= call.get_byte_count()
             self.first_step = max(self.first_step, call.step + 1)
 
+    def find_first_result(self, index: int, offer: MetricsOffered) -> MetricsAveraged | None:
+        """Return that of a call before the first loop, if it is retained."""
+        signature = _compute_signature(offer)
+        calls = (call for call in self._first_calls if call.signatures.get(index) == signature)
+        return next((_address_result(call.result, [offer.offer_id]) for call in calls), None)
+
     def find_result(self, index: int, offer: MetricsOffered) -> MetricsAveraged | None:
         """Return None if `offer` is of a new call, or if this sets `failure`."""
         placement, signature = self._placement, _compute_signature(offer)
@@ -97,9 +103,8 @@ class RetainedCalls:
         if rewind and index in rewind.record_servers:
             is_lost = self._is_adopted and offer.step < rewind.call_stop_step
         if offer.phase == "before_loops":
-            for call in self._first_calls:
-                if call.signatures.get(index) == signature:
-                    return _address_result(call.result, [offer.offer_id])
+            if result := self.find_first_result(index, offer):
+                return result
             is_lost = offer.step > placement.first_step or index in self._due_calls
             is_lost |= self._is_adopted and rewind is not None
         if is_lost:

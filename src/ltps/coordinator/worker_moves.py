@@ -12,6 +12,7 @@ import enum
 from dataclasses import dataclass, field
 
 from ltps.control import move_messages as messages
+from ltps.control.script_messages import MetricsOffered
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.generation import MOVE_REASON, RunningGeneration
 from ltps.coordinator.member import Member, Spare
@@ -98,14 +99,19 @@ class WorkerMover:
     def handle_report(self, member: Member, message: messages.MoveProgressed) -> None:
         for host_move in self._host_moves:
             for move in host_move.moves:
-                if member is move.successor and message.problem:
-                    self._problem = message.problem
-                elif member in (move.source, move.successor):
+                if member in (move.source, move.successor):
                     move.phases[message.phase] = message.step
                     if message.phase == "handed_over" and not self._is_lost(move.successor):
                         self._commit_move(host_move, move, message)
                     elif message.problem:
                         self._problem = message.problem
+
+    def answer_call(self, successor: Member, offer: MetricsOffered) -> None:
+        """The other workers passed this call before their first loop."""
+        if result := self._cluster.retained_calls.find_first_result(successor.peer.index, offer):
+            self._membership.send_message(successor, result)
+        else:
+            self._problem = "the results of the script's calls before its first loop are lost"
 
     def _commit_move(
         self, host_move: _HostMove, move: _Move, report: messages.MoveProgressed
@@ -125,7 +131,8 @@ class WorkerMover:
     def update_moves(
         self, generation: RunningGeneration | None, is_ending: bool, is_placement_changing: bool
     ) -> None:
-        self._generation = generation
+        if generation is not self._generation:
+            self._generation, self._problem = generation, None
         if generation is None or generation.move_failure:
             return
         self._policy.step = generation.get_step_range()[1]

@@ -68,7 +68,7 @@ class MoveParticipant:
                 self._plan = order
                 self._report_phase("planned")
             case messages.MoveCancelled() if self._phase == "planned":
-                self.decline_move()
+                self._decline_move()
             case messages.MoveCommitted() if plane:
                 plane.take_over()
                 control.is_successor, self.has_taken_over = False, True
@@ -99,14 +99,14 @@ class MoveParticipant:
             return False
         has_same_mode = plan.is_sequential == control.is_sequential == (state is not None)
         if isinstance(state, str) or not has_same_mode or control.is_job_stopping:
-            self.decline_move(state if isinstance(state, str) else None)
+            self._decline_move(state if isinstance(state, str) else None)
             return False
         plane.hand_over()
         control.has_handed_over = True
         self._report_phase("handed_over", state=state)
         return True
 
-    def decline_move(self, problem: str | None = None) -> None:
+    def _decline_move(self, problem: str | None = None) -> None:
         self._plan = None
         self._report_phase("declined", problem=problem)
 
@@ -120,7 +120,7 @@ class MoveParticipant:
             self._report_phase("started")
         elif self._phase == "planned" and plan:
             if plane.step > plan.step or not plane.has_steps_left:
-                self.decline_move()
+                self._decline_move()
         elif self._phase == "handed_over" and plane.is_drained:
             # A checkpoint may need a state that is still on its way to a server.
             timeout_s = self._context.config.cluster.failure_timeout_s

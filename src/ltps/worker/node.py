@@ -484,9 +484,6 @@ class WorkerNode:
         With `arrays`, it gets `ScriptSession.summed_arrays` instead.
         """
         control = self.control
-        if control.is_successor:  # The other workers made this call long ago.
-            self._move.decline_move("the script averages metrics or sums tensors before its loop")
-            return
         if (plane := self._get_caller_data_plane()) is None:
             on_ready(values if arrays is None else arrays)
             return
