@@ -40,13 +40,14 @@ class Placement(msgspec.Struct, frozen=True):
     """Increases with every change of `routings` or `servers`."""
     rewind: Rewind | None = None
     standby_indexes: dict[int, int] = {}
-    """By shard: the server that keeps a copy for its owner in the newest routing."""
+    """By shard: the server that keeps a copy of it."""
 
-    def get_standby_pair(self, shard: int) -> tuple[Peer, Peer | None]:
-        """Return the source and the target of that copy."""
+    def find_standby(self, shard: int, source_id: PeerId) -> Peer | None:
+        """Return the server to which `source_id` sends that copy, if it is an owner of `shard`."""
+        if all(routing.shard_servers[shard].peer_id != source_id for routing in self.routings):
+            return None
         index = self.standby_indexes.get(shard)
-        target = next((peer for peer in self.servers if peer.index == index), None)
-        return self.routings[-1].shard_servers[shard], target
+        return next((i for i in self.servers if i.index == index and i.peer_id != source_id), None)
 
     @property
     def shard_servers(self) -> list[Peer]:

@@ -126,7 +126,7 @@ class PlacementController:
                 if peer in self._eligible[1]
                 for share in [routing.compute_shares(peer.site).get(peer, 0)]
             ]
-        standbys, inputs = previous.standby_indexes, (routings[-1].shard_servers, self._eligible[0])
+        standbys, inputs = previous.standby_indexes, (routings[0].shard_servers, self._eligible[0])
         if inputs != self._standby_inputs and not is_ending:
             self._standby_inputs, standbys = inputs, choose_standbys(self._cluster, *inputs)
         is_unchanged = servers is previous.servers and routings is previous.routings

@@ -114,8 +114,7 @@ class StandbySender:
         """Follow a change of `placement` or of the shards on this server."""
         previous, self._streams = self._streams, {}
         for shard, state in states.items():
-            owner, target = placement.get_standby_pair(shard)
-            if not target or owner.peer_id != self._network.peer_id:
+            if (target := placement.find_standby(shard, self._network.peer_id)) is None:
                 continue
             if (stream := previous.get(shard)) and (stream.state, stream.target) == (state, target):
                 self._streams[shard] = stream
@@ -274,9 +273,8 @@ class StandbyReceiver:
         self._handle_queue()
 
     def _is_due(self, shard: int, source: PeerId) -> bool:
-        owner, target = self._scope[0].get_standby_pair(shard) if self._scope else (None, None)
-        own_id = self._context.network.peer_id
-        return bool(owner and target and (owner.peer_id, target.peer_id) == (source, own_id))
+        target = self._scope[0].find_standby(shard, source) if self._scope else None
+        return target is not None and target.peer_id == self._context.network.peer_id
 
     def _handle_queue(self) -> None:
         while self._queue and self._scope and not self._is_allocating:
