@@ -272,7 +272,7 @@ class RecoveryAttempt:
         """Return whether a new process may still report a smaller chunk size."""
         servers = self._shard_servers + self._spare_servers
         return not self._cluster.clock.has_elapsed(self._start_time) and any(
-            member.count_probed_servers() < len(servers)
+            member.count_probed_servers() < len(set(servers))
             for member in servers + self._get_workers()
             if not member.generation
         )
