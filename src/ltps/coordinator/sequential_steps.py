@@ -8,7 +8,7 @@ Invariants:
 - A generation is confirmed only once all of its workers have reported their first step, and all of
   its servers would tell a later leader.
 - A sequential job's generation admits no worker and announces no eviction. Steps, checkpoints and
-  means therefore wait for a lost worker, even without a leader, until a rollback replaces it.
+  means therefore wait for a lost worker, even without a leader, until a recovery replaces it.
 - A new process starts no step before the confirmation, which waits until every older one has
   followed the rollback. Scripts that cannot run twice in a process would else restart in turns.
 - One rollback admits the successors of all scripts that a restore has restarted.
@@ -84,11 +84,13 @@ class SequentialSteps:
             for member in ready_workers
         ):
             return None
+        new_workers = (item.peer for item in ready_workers if item.peer.peer_id not in workers)
+        if names := format_names(peer.name for peer in new_workers):
+            return f"lost {names}"
         names = format_names(
             member.peer.name
             for member in ready_workers
-            if member.peer.peer_id not in workers
-            or self._has_missed_step(member, generation, initial_workers)
+            if self._has_missed_step(member, generation, initial_workers)
         )
         return f"{names} missed steps that the script's state depends on" if names else None
 
