@@ -19,7 +19,8 @@ from ltps.checkpoint.tensor_stream import PieceReader
 from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.keyed_store import IDS, LAST_STEPS, KeyedRowStore
 from ltps.tensors.layout import DENSE_SEGMENT, Ids
-from ltps.tensors.row_store import NO_ROWS, put_rows
+from ltps.tensors.row_copies import put_rows
+from ltps.tensors.row_store import NO_ROWS
 from ltps.tensors.safetensors_header import Header, TensorEntry
 from ltps.tensors.shard_state import (
     PARAMETERS,

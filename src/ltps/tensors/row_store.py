@@ -1,6 +1,5 @@
 """Rows stored as named columns, with copy-on-write snapshots, change tracking and undo."""
 
-import math
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
@@ -10,6 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from ltps.tensors.layout import Ids
+from ltps.tensors.row_copies import get_row_size, put_rows, take_rows
 
 NO_ROWS: Ids = np.empty(0, np.int64)
 
@@ -49,7 +49,7 @@ class RowStore:
         `names` are the columns that change; all by default.
         """
         if self.before_images is not None and len(rows):
-            columns = {name: self.columns[name].take(rows, 0) for name in names or self.columns}
+            columns = {name: take_rows(self.columns[name], rows) for name in names or self.columns}
             self.before_images.append(BeforeImage(rows, columns))
         if self.snapshots or self.trackers:
             for snapshot in self.snapshots:
@@ -80,7 +80,7 @@ class RowStore:
     def copy_rows(self, name: str, rows: Ids) -> np.ndarray:
         """Return the current `rows` of a column. Thread-safe."""
         with self._resize_lock:
-            return self.columns[name].take(rows, axis=0)
+            return take_rows(self.columns[name], rows)
 
 
 class StoreChanges:
@@ -131,7 +131,7 @@ class StoreSnapshot:
         rows = rows[self._copy_numbers[rows] == 0]
         if len(rows):
             columns, number = self._store.columns, self._first_numbers[-1]
-            self._copies.append({name: columns[name].take(rows, axis=0) for name in self.templates})
+            self._copies.append({name: take_rows(columns[name], rows) for name in self.templates})
             self._first_numbers.append(number + len(rows))
             self._copy_numbers[rows] = np.arange(number, number + len(rows))
 
@@ -153,18 +153,8 @@ class StoreSnapshot:
         return values
 
 
-def _get_row_size(column: np.ndarray) -> int:
-    return column.itemsize * math.prod(column.shape[1:])
-
-
 def _sum_row_sizes(columns: dict[str, np.ndarray]) -> int:
-    return sum(map(_get_row_size, columns.values()))
-
-
-def put_rows(column: np.ndarray, rows: Ids, values: np.ndarray) -> None:
-    """NumPy scatters opaque items several times faster than the rows of a matrix."""
-    row_type = np.dtype((np.void, _get_row_size(column)))
-    column.reshape(-1).view(row_type).put(rows, values.reshape(-1).view(row_type))
+    return sum(map(get_row_size, columns.values()))
 
 
 def split_rows(rows: Ids | range, length: int) -> Iterator[Ids]:
