@@ -21,6 +21,7 @@ SETTINGS = {
     "cluster.sites": SITES,
     "checkpoint.interval_s": 1,
 }
+ROLLBACKS = {"checkpoint.rewind": False}
 EXACT = {"sync.staleness_bound": 0, "sync.loss_limit": 0, "transport.encoding": "fp32"}
 
 

@@ -33,7 +33,8 @@ def write_job(jobs, statement: str, settings: dict):
 def test_script_that_stops_every_shard_is_restarted(jobs, sleep):
     condition = "(epoch, trainer.worker_index, marker.exists()) == (1, 1, False)"
     statement = f"if {condition}: marker.touch(); {sleep}(1000)"
-    job = jobs.run_job(write_job(jobs, statement, {"data.max_partition_absence_s": 10}))
+    settings = {"data.max_partition_absence_s": 10, "checkpoint.rewind": False}
+    job = jobs.run_job(write_job(jobs, statement, settings))
     hung, restarted = job.read_events("node_lost")
     assert hung["name"] == "worker:1"
     # The rollback leads into worker 0's earlier loop, so its script gets a new process.

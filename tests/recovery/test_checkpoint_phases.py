@@ -69,8 +69,9 @@ def test_server_crashes_during_pipelined_training_restore_the_saved_parts(jobs):
     assert_no_saved_step_lost(job)
 
 
-def test_second_crash_during_a_recovery_restores_the_exact_state(jobs):
-    job = start_job(jobs, EXACT)
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_second_crash_during_a_recovery_restores_the_exact_state(jobs, has_rewinds):
+    job = start_job(jobs, EXACT | {"checkpoint.rewind": has_rewinds})
     crash_servers(jobs, job, list(RECOVERY_POINTS))
     assert_states_match_reference(job)
 

@@ -113,7 +113,7 @@ def test_loss_of_both_replicas_stops_the_job(jobs, damage):
 
 def test_checkpoints_avoid_a_store_that_cannot_write(jobs):
     environment = {"TABLE_ROW_COUNT": "200000"}
-    job = jobs.start_job(write_job(jobs), environment=environment)
+    job = jobs.start_job(write_job(jobs, {"checkpoint.rewind": False}), environment=environment)
     wait_for_next_checkpoint(job)
     pid = job.get_process("server:1")["pid"]
     # A part has 8 MB, so its write fails midway while the event log still fits.

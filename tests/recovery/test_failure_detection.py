@@ -34,6 +34,7 @@ def test_runs_of_lost_datagrams_evict_nobody(burst_length, compute_s):
 
 def test_job_that_rolls_back_every_eight_seconds_saves_more_often_and_finishes():
     settings = {"job.step_count": 100, "checkpoint.interval_s": 60, "cluster.stall_timeout_s": 30}
+    settings["checkpoint.rewind"] = False
     result = simulate_job(settings, 0.25, faults=[Fault("kill", "server:1", delay_s=8)] * 12)
     first_steps = [record["first_step"] for record in result.get_records("generation_started")]
     assert first_steps[:3] == [0, 0, 0]
@@ -45,6 +46,7 @@ def test_job_that_rolls_back_every_eight_seconds_saves_more_often_and_finishes()
 def test_recomputed_steps_do_not_postpone_the_stall_timeout():
     """Each checkpoint is interrupted, although every generation computes some steps."""
     settings = {"job.step_count": 100, "checkpoint.interval_s": 2, "cluster.stall_timeout_s": 15}
+    settings["checkpoint.rewind"] = False
     fault = Fault("kill", "server:1", delay_s=0.3, trigger_event="checkpoint_started")
     result = simulate_job(settings, 0.25, faults=[fault] * 100)
     assert result.outcome.exit_code == ExitCode.STALLED

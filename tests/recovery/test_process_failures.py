@@ -9,6 +9,7 @@ import pytest
 from ltps.exchange.assignment import ExitCode
 from tests.recovery.support import (
     EXACT,
+    ROLLBACKS,
     assert_no_saved_step_lost,
     assert_states_match_reference,
     isolate,
@@ -68,7 +69,7 @@ def test_killed_and_paused_workers_rejoin_without_a_rollback(jobs):
 
 
 def test_paused_server_is_fenced_and_later_gets_its_shard_back(jobs):
-    job = jobs.start_job(write_job(jobs, EXACT))
+    job = jobs.start_job(write_job(jobs, EXACT | ROLLBACKS))
     start = wait_for_next_checkpoint(job)["time"]
     pid = job.signal_node("server:0", signal.SIGSTOP)
     started = wait_for_generation(job, {1, 2}, start)
@@ -123,8 +124,20 @@ def test_simultaneous_loss_of_coordinator_server_and_worker(jobs):
     assert_no_saved_step_lost(job)
 
 
-def test_server_loss_before_the_first_checkpoint_restarts_from_initial_values(jobs):
+def test_paused_server_costs_a_rewind_and_later_gets_its_shard_back(jobs):
     job = jobs.start_job(write_job(jobs, {**EXACT, "checkpoint.interval_s": 3600}))
+    job.wait_for_step(40)
+    pid = job.signal_node("server:0", signal.SIGSTOP)
+    started = job.wait_for_event("generation_started", lambda record: record["generation"] > 1)
+    assert started["is_rewind"] and started["first_step"] > 0
+    os.kill(pid, signal.SIGCONT)
+    job.wait_for_event("placement_changed", lambda record: 0 in record["shard_servers"])
+    stop_job(job)
+    assert_states_match_reference(job)
+
+
+def test_server_loss_before_the_first_checkpoint_restarts_from_initial_values(jobs):
+    job = jobs.start_job(write_job(jobs, {**EXACT, **ROLLBACKS, "checkpoint.interval_s": 3600}))
     job.wait_for_step(10)
     job.signal_node("server:2")
     started = job.wait_for_event("generation_started", lambda record: record["generation"] > 1)

@@ -78,7 +78,8 @@ def test_returning_voter_forms_a_majority_after_a_second_server_is_lost():
         Fault("kill", "server:2", duration_s=8, delay_s=1),
         Fault("kill", "server:1", duration_s=math.inf, delay_s=6),
     ]
-    result = simulate_job({"job.step_count": 100}, 0.1, drop=0.02, faults=faults)
+    settings = {"job.step_count": 100, "checkpoint.rewind": False}
+    result = simulate_job(settings, 0.1, drop=0.02, faults=faults)
     servers = [set(record["shard_servers"]) for record in result.get_records("generation_started")]
     assert servers == [{0, 1, 2}, {0, 1}, {0, 2}]
 
