@@ -8,11 +8,13 @@ from fractions import Fraction
 
 import msgspec
 import numpy as np
+from numba import njit
 
 from ltps.exchange.context import URGENT_PRIORITY, Context
 from ltps.exchange.wire.payloads import Level, PartialNorm
 from ltps.link.interfaces import PeerId
 from ltps.tensors.layout import Values
+from ltps.tensors.memory import view_elements
 
 NORM_METRIC_NAME = "averaged_gradient_norm"
 TYPICAL_STEP_COUNT = 9
@@ -39,14 +41,37 @@ def _compute_terms(matrix: Values, norm_type: float) -> np.ndarray:
     if norm_type == math.inf:
         return np.abs(matrix).max(axis=1)
     if norm_type == 2:
-        return np.square(matrix, dtype=np.float64).sum(axis=1)
+        return _sum_squares(np.ascontiguousarray(matrix, np.float32))
     with np.errstate(over="ignore"):
         return np.power(np.abs(matrix), norm_type, dtype=np.float64).sum(axis=1)
 
 
-def compute_norm(totals: list[int], norm_type: float) -> float:
+@njit("f8[::1](f4[:, ::1])", cache=True, nogil=True)
+def _sum_squares(matrix: Values) -> np.ndarray:
+    """Eight explicit partial sums: `fastmath` would round differently for each vector width."""
+    terms, sums = np.empty(len(matrix)), np.empty(8)
+    for row in range(len(matrix)):
+        values, sums[:] = matrix[row], 0
+        for start in range(0, len(values) - 7, 8):
+            block = view_elements(values, start, 8)
+            for lane in range(8):
+                sums[lane] += np.float64(block[lane]) ** 2
+        total = (sums[0] + sums[1] + (sums[2] + sums[3])) + (
+            sums[4] + sums[5] + (sums[6] + sums[7])
+        )
+        for column in range(len(values) // 8 * 8, len(values)):
+            total += np.float64(values[column]) ** 2
+        terms[row] = total
+    return terms
+
+
+def add_totals(totals: list[int], norm_type: float) -> int:
     """Combine results of `sum_powers`."""
-    total = max(totals) if norm_type == math.inf else sum(totals)
+    return max(totals) if norm_type == math.inf else sum(totals)
+
+
+def compute_norm(totals: list[int], norm_type: float) -> float:
+    total = add_totals(totals, norm_type)
     value = float(min(Fraction(total, 1 << _MANTISSA_BITS - _MIN_EXPONENT), Fraction(2) ** 1023))
     return value if norm_type == math.inf else value ** (1 / norm_type)
 

@@ -56,6 +56,7 @@ SnapshotCallback = Callable[[int, ShardState], None]
 
 MAX_ESTIMATED_FRACTION = 0.125
 """Of the workers. Each estimate includes the previous one's error, times its ratio."""
+MAX_PRIVATE_HOLD_S = 0.1
 MIN_LEAD_STEP_COUNT = 2
 """Clients request rows this far ahead, and should know the next routing by then."""
 
@@ -69,7 +70,11 @@ class _OpenStep:
     norm_limit: tuple[float, float] | None = None
     held_updates: dict[int, list[Update]] = field(default_factory=dict)
     """By bucket: those of a clipped step, until its norm is known."""
-    has_reported_norm: bool = False
+    norm_totals: list[int] = field(default_factory=list)
+    """Of `held_updates`, until they are reported."""
+    scale: float | None = None
+    private_time: float = 0.0
+    """When a clipped step's private rows are applied at the latest."""
     is_applied: bool = False
     is_requested: bool = False
     """Whether the owners that may have to send rows were told to close it too."""
@@ -369,8 +374,9 @@ class Owner(Hop):
                     gathering, now
                 ):
                     self._sum_bucket(gathering)
+        is_idle = received_version is None or received_version >= self.published_version
         if not (current.inbox.open_count or current.is_applied):
-            current.is_applied = self._apply_held_updates()
+            current.is_applied = self._apply_held_updates(now, is_idle)
         if current.is_applied and self.mover.has_all_rows(self.version + 1):
             self._complete_step(now)
         self._norms.report_unclipped_steps(self.version)
@@ -380,7 +386,6 @@ class Owner(Hop):
             self._has_reads = False
             self._rows.send_final_replies()
             return now
-        is_idle = received_version is None or received_version >= self.published_version
         if is_idle and known_step > self._rows.shared_version and self._rows.send_early_reply():
             return now
         return now if self._inbox.changed else self._scan_time
@@ -509,6 +514,8 @@ class Owner(Hop):
         updates = self._updater.average_rows(self.version, rows, positions, is_clipped)
         if current.norm_limit:
             current.held_updates[bucket] = updates
+            gradients = (item.gradient[self._clipped_rows.select_rows(item)] for item in updates)
+            current.norm_totals.append(clipping.sum_powers(gradients, current.norm_limit[1]))
         else:
             self._apply_bucket(bucket, updates)
 
@@ -542,29 +549,32 @@ class Owner(Hop):
         self._rows.shared_version, self._rows.version = step + 1, step + (bucket == PRIVATE)
         self._rows.send_final_replies()
 
-    def _apply_held_updates(self) -> bool:
-        """Return False while the norm of a clipped step is unknown."""
-        current, scale = self._open, 1.0
-        if current.norm_limit:
+    def _apply_held_updates(self, now: float, is_idle: bool) -> bool:
+        """Return False while the norm of a clipped step is unknown, or its private rows wait.
+
+        They wait until `is_idle`, since this process also forwards the other buckets' values.
+        """
+        current = self._open
+        if current.norm_limit and current.scale is None:
             max_norm, norm_type = current.norm_limit
-            if not current.has_reported_norm:
-                current.has_reported_norm = True
-                updates = (item for items in current.held_updates.values() for item in items)
-                matrices = (item.gradient[self._clipped_rows.select_rows(item)] for item in updates)
-                total = clipping.sum_powers(matrices, norm_type)
-                self._norms.report_total(self.version, total)
+            if totals := current.norm_totals:
+                self._norms.report_total(self.version, clipping.add_totals(totals, norm_type))
+                totals.clear()
             if (norm := self._norms.take_norm(self.version, norm_type)) is None:
                 return False
-            scale, self._averaged_norm = (
-                compute_clipping_scale(max_norm, norm),
-                (self.version, norm),
-            )
+            current.scale = compute_clipping_scale(max_norm, norm)
+            current.private_time = now + MAX_PRIVATE_HOLD_S
+            self._averaged_norm = self.version, norm
             if 0 in self._states:
                 self._context.events.emit(
                     MetricsLogged(self.version, "training", {NORM_METRIC_NAME: norm})
                 )
-            for bucket in sorted(current.held_updates):
-                self._apply_bucket(bucket, current.held_updates.pop(bucket), scale)
+        scale = 1.0 if current.scale is None else current.scale
+        for bucket in sorted(current.held_updates, key=lambda item: (item == PRIVATE, item)):
+            if bucket == PRIVATE and not is_idle and now < current.private_time:
+                self._scan_time = min(self._scan_time, current.private_time)
+                return False
+            self._apply_bucket(bucket, current.held_updates.pop(bucket), scale)
         bound = self._context.config.sync.staleness_bound
         self._clipping.record_step(scale, bound, current.norm_limit)
         return True
