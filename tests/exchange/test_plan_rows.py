@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from ltps.exchange.owner import clipping
-from ltps.exchange.plans.plan import Plan, Rows
+from ltps.exchange.plans.plan import DeferredRows, Plan, Rows, split_by_label
 from ltps.exchange.wire import payloads
 from ltps.link.flows import PartialPayload
 from ltps.tensors.layout import ANY_ID
@@ -13,9 +13,10 @@ from ltps.tensors.layout import ANY_ID
 WIDTHS = np.array([64, 3, 70])
 
 
-def test_rows_of_several_widths_keep_their_sums_while_the_plan_grows():
+@pytest.mark.parametrize("rows_type", [Rows, DeferredRows])
+def test_rows_of_several_widths_keep_their_sums_while_the_plan_grows(rows_type):
     generator, plan = np.random.default_rng(0), Plan(WIDTHS)
-    rows, expected = Rows(plan), {}
+    rows, expected = rows_type(plan), {}
     for _ in range(20):
         segment, ids = generator.integers(3), generator.choice(300, 40, replace=False) << 40
         values = generator.standard_normal((40, WIDTHS[segment]), np.float32)
@@ -28,6 +29,29 @@ def test_rows_of_several_widths_keep_their_sums_while_the_plan_grows():
     keys = list(zip(plan.groups[positions], plan.ids[positions], strict=True))
     assert sorted(keys) == sorted(expected)
     assert np.array_equal(rows.gather_rows(positions), np.concatenate([expected[k] for k in keys]))
+
+    parts = [generator.permutation(len(keys[start::3])) * 3 + start for start in (0, 1)]
+    buffers = [np.empty(plan.count_values(positions[part]), np.float32) for part in parts]
+    rows.gather_parts([(positions[part], out) for part, out in zip(parts, buffers, strict=True)])
+    for part, values in zip(parts, buffers, strict=True):
+        assert np.array_equal(values, np.concatenate([expected[keys[index]] for index in part]))
+
+
+@pytest.mark.parametrize("count", [0, 1, 700, 5000])
+def test_lookup_finds_exactly_the_inserted_keys(count):
+    generator, plan = np.random.default_rng(0), Plan(WIDTHS)
+    segments, ids = generator.integers(3, size=(2, 9000)), generator.integers(3000, size=(2, 9000))
+    plan.insert_rows(segments[0, :count], ids[0, :count] << 51)
+    expected = {key: index for index, key in enumerate(zip(plan.groups, plan.ids, strict=True))}
+    positions = plan.find_positions(ids[1] << 51, segments[1]).tolist()
+    assert positions == [expected.get(k, -1) for k in zip(segments[1], ids[1] << 51, strict=True)]
+
+
+@pytest.mark.parametrize("labels", [[], [2, 2], [3, 0, 3, 1, 0]])
+def test_split_by_label_keeps_the_order_of_items(labels):
+    parts = split_by_label(np.arange(len(labels)), np.array(labels, np.int64))
+    expected = [(k, [i for i, item in enumerate(labels) if item == k]) for k in sorted({*labels})]
+    assert [(label, items.tolist()) for label, items in parts] == expected
 
 
 @pytest.mark.parametrize("ids", [[], [0], [255, 256], [2**32], [-1, 5], [-(2**63), 2**63 - 1]])

@@ -11,7 +11,7 @@ import numpy as np
 from ltps.exchange.assignment import Assignment
 from ltps.exchange.compact.row_encoding import EncodedRows
 from ltps.exchange.homes.directory import Directory
-from ltps.exchange.plans.plan import Rows
+from ltps.exchange.plans.plan import DeferredRows, Plan, Rows
 from ltps.exchange.routing import Routing
 from ltps.exchange.topology import Topology
 from ltps.exchange.wire import payloads
@@ -19,7 +19,7 @@ from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED, GradientHea
 from ltps.link.flows import PRIORITY_COUNT, Payload
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 from ltps.link.protocol.wire import PACKET_OVERHEAD
-from ltps.tensors.layout import Ids, Layout
+from ltps.tensors.layout import Ids, Layout, Values
 
 Content = tuple[Rows, Ids] | EncodedRows | None
 """The values of a payload: their source and positions, or their encoding."""
@@ -136,24 +136,31 @@ class Context:
         serial_number = (step << _BUCKET_BITS | bucket) & _FIRST_MESSAGE_FLAG - 1
         return self._tag_prefix | level << _LEVEL_SHIFT | _FIRST_MESSAGE_FLAG | serial_number
 
-    def build_payload(self, peer_id: PeerId, header: Header, content: Content = None) -> Payload:
-        if isinstance(content, EncodedRows):
-            header, size = (
-                msgspec.structs.replace(header, encodings=content.encodings),
-                len(content.data),
-            )
-        else:
-            size = 4 * content[0].plan.count_values(content[1]) if content else 0
+    def create_outgoing_rows(self, plan: Plan) -> Rows:
+        """Return rows that will only be copied to payloads, or else be rounded."""
+        return Rows(plan) if self.is_compact else DeferredRows(plan)
+
+    def allocate_payload(
+        self, peer_id: PeerId, header: Header, value_size: int
+    ) -> tuple[Payload, Values]:
+        """Return a payload with `header`, and its `value_size` bytes of uninitialized values."""
         data = payloads.encode_header(header)
-        size += payloads.get_values_offset(len(data))
+        size = payloads.get_values_offset(len(data)) + value_size
         if peer_id == self.identity.peer_id:
             payload = np.empty(size, np.uint8)
         else:
             payload = self.flows.allocate_payload(peer_id, size)
-        values = payloads.write_header(payload, data)
+        return payload, payloads.write_header(payload, data)
+
+    def build_payload(self, peer_id: PeerId, header: Header, content: Content = None) -> Payload:
         if isinstance(content, EncodedRows):
+            header = msgspec.structs.replace(header, encodings=content.encodings)
+            payload, values = self.allocate_payload(peer_id, header, len(content.data))
             values.view(np.uint8)[:] = content.data
-        elif content:
+            return payload
+        size = 4 * content[0].plan.count_values(content[1]) if content else 0
+        payload, values = self.allocate_payload(peer_id, header, size)
+        if content:
             content[0].gather_rows(content[1], values)
         return payload
 

@@ -13,7 +13,6 @@ from ltps.exchange.compact.gradient_rounder import GradientRounder
 from ltps.exchange.context import (
     PREFETCH_PRIORITY,
     URGENT_PRIORITY,
-    Content,
     Context,
     get_gradient_priority,
 )
@@ -147,19 +146,13 @@ class Upstream:
         return min(connection.settled_step for connection in self._connections.values())
 
     def _send_payload(
-        self,
-        connection: _Connection,
-        header: Header,
-        priority: int,
-        content: Content = None,
-    ) -> Payload:
-        peer_id = connection.peer.peer_id
-        payload = self.context.build_payload(peer_id, header, content)
+        self, connection: _Connection, header: Header, payload: Payload, priority: int
+    ) -> None:
         if connection.state:
+            peer_id = connection.peer.peer_id
             self.context.send_payload(peer_id, self._level, header, payload, priority)
         else:
             connection.backlog.append((header, payload, priority))
-        return payload
 
     def request_rows(self, plan: StepPlan, positions: Ids, is_prefetch: bool) -> None:
         """Request the unique `positions`. Every next hop gets a request, lest it wait for one."""
@@ -173,7 +166,8 @@ class Upstream:
             keys = Keys.from_arrays(plan.groups[part], plan.ids[part])
             request = Request(plan.step, len(fetches), is_prefetch, keys)
             fetches.append(Fetch(part, stage_counts, self.context.routing_number))
-            self._send_payload(connection, request, priority)
+            payload = self.context.build_payload(peer_id, request)
+            self._send_payload(connection, request, payload, priority)
 
     def handle_reply(self, source: PeerId, reply: Reply, values: Values) -> StepPlan | None:
         """Return the plan if all requests that left with this one have reached a further stage."""
@@ -242,20 +236,29 @@ class Upstream:
         ]
         unplanned = self._split_rows(plan, rest, step) if len(rest := rows.list_positions()) else {}
         priority = get_gradient_priority(bucket, description.is_urgent)
-        rounder = self._rounder
+        context, rounder, messages, parts = self.context, self._rounder, [], []
         for connection, item in zip(self._connections.values(), planned, strict=True):
             (numbers, selection, positions), keys = item, None
             if (part := unplanned.get(connection.number)) is not None:
                 keys = Keys.from_arrays(plan.groups[part], plan.ids[part])
                 positions = np.concatenate([positions, part])
             header = GradientHeader(step, bucket, description, provenance, numbers, selection, keys)
-            content: Content = rows, positions
-            if rounder and connection.peer != self.context.identity:
+            peer_id = connection.peer.peer_id
+            if rounder and connection.peer != context.identity:
                 content = rounder.encode_rows(rows, positions)
-            payload = self._send_payload(connection, header, priority, content)
-            self._account.record_message(step, len(positions), self.context.count_chunks(payload))
+                payload = context.build_payload(peer_id, header, content)
+                self._send_payload(connection, header, payload, priority)
+            else:
+                size = 4 * plan.count_values(positions)
+                payload, values = context.allocate_payload(peer_id, header, size)
+                messages.append((connection, header, payload))
+                parts.append((positions, values))
+            self._account.record_message(step, len(positions), context.count_chunks(payload))
             if bucket not in self.tiles:
                 self._account.record_table_rows(connection.peer.site, len(positions))
+        rows.gather_parts(parts)
+        for message in messages:
+            self._send_payload(*message, priority)
 
     def _take_planned_rows(
         self, connection: _Connection, bucket: int, rows: Rows

@@ -90,7 +90,7 @@ class Forwarder(Hop):
     def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None:
         if (tile := self.upstream.tiles[bucket]).version < 0:
             return None
-        tile.write_values(rows := Rows(tile.plan))
+        tile.write_values(rows := self._context.create_outgoing_rows(tile.plan))
         norm = self.upstream.averaged_norm
         return TileValues(bucket, tile.version, self._get_settled_step(), norm), rows
 
@@ -384,10 +384,8 @@ class Forwarder(Hop):
 
     def _forward_sum(self, gathering: Gathering) -> None:
         step, bucket = gathering.step, gathering.bucket
-        description, rows = (
-            gathering.combine_descriptions(),
-            Rows(self._inbox.get_plan(step, bucket)),
-        )
+        description = gathering.combine_descriptions()
+        rows = self._context.create_outgoing_rows(self._inbox.get_plan(step, bucket))
         for part in self._take_parts(gathering):
             part.add_to(rows)
             self._summed_stop_steps[part.client] = max(

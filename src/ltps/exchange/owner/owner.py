@@ -99,6 +99,7 @@ class Owner(Hop):
             for key, rows in topology.tiles.items()
         }
         super().__init__(context, "shard", list(states), tile_plans)
+        arrays: dict[bytes, Ids] = {}
         for source, owner in topology.connections:
             if owner == number:
                 positions = {
@@ -107,6 +108,8 @@ class Owner(Hop):
                     )
                     for key, plan in tile_plans.items()
                 }
+                # Clients with the same array of positions get the same payload.
+                positions = {k: arrays.setdefault(v.tobytes(), v) for k, v in positions.items()}
                 sites = topology.list_sites(source)
                 served = [worker for worker in workers if worker.site in sites]
                 self._add_client(topology.servers[source], positions, served)
@@ -277,7 +280,7 @@ class Owner(Hop):
     def _read_tile(self, bucket: int) -> tuple[TileValues, Rows] | None:
         if self._tile_versions[bucket] > self._rows.last_step:
             return None
-        rows = Rows(plan := self._tile_plans[bucket])
+        rows = self._context.create_outgoing_rows(plan := self._tile_plans[bucket])
         for positions, values in self._updater.read_rows(plan, np.arange(plan.count)):
             rows.store_rows(positions, values.reshape(-1))
         return TileValues(

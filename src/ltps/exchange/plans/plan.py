@@ -10,13 +10,14 @@ from numpy.typing import NDArray
 from ltps.tensors.hashing import READ_ONLY_IDS
 from ltps.tensors.id_index import IdIndex, extend_array
 from ltps.tensors.layout import Ids, Values
-from ltps.tensors.memory import NO_ALLOCATION, view_elements
+from ltps.tensors.memory import NO_ALLOCATION, get_pointer, view_elements
 
 Mask = NDArray[np.bool_]
 
 NO_POSITIONS: Ids = np.empty(0, np.int64)
 NO_VALUES: Values = np.empty(0, np.float32)
 _ALL_ROWS: Mask = np.empty(0, np.bool_)
+_NO_START = 1 << 62
 _IDS, _MASK, _VALUES = types.int64[::1], types.boolean[::1], types.float32[::1]
 _INPUT = _VALUES.copy(readonly=True)
 _OPTIONS = {"cache": True, "nogil": True, **NO_ALLOCATION}
@@ -48,9 +49,10 @@ def _gather_rows(packed: Values, values: Values, offsets: Ids, positions: Ids) -
         start += width
 
 
-@njit(types.void(_VALUES, _MASK, _IDS, _IDS, _INPUT, _MASK, types.boolean), **_OPTIONS)
+@njit(types.void(_VALUES, _IDS, _MASK, _IDS, _IDS, _INPUT, _MASK, types.boolean), **_OPTIONS)
 def _scatter_rows(
     values: Values,
+    starts: Ids,
     is_set: Mask,
     offsets: Ids,
     positions: Ids,
@@ -62,8 +64,8 @@ def _scatter_rows(
     for index in range(len(positions)):
         position = positions[index]
         width = offsets[position + 1] - offsets[position]
-        if not len(is_selected) or is_selected[index]:
-            target = view_elements(values, offsets[position], width)
+        if starts[position] != _NO_START and (not len(is_selected) or is_selected[index]):
+            target = view_elements(values, starts[position], width)
             source = view_elements(packed, start, width)
             if adds and is_set[position]:
                 for column in range(width):
@@ -73,6 +75,15 @@ def _scatter_rows(
                     target[column] = source[column]
             is_set[position] = True
         start += width
+
+
+@njit(types.void(_IDS, _VALUES, _IDS, _IDS, _VALUES), cache=True, **NO_ALLOCATION)
+def _assign_starts(starts: Ids, base: Values, offsets: Ids, positions: Ids, packed: Values) -> None:
+    """Set `starts` to the locations of `positions` in `packed`, in values from `base`."""
+    start = (get_pointer(packed) - get_pointer(base)) // base.itemsize
+    for position in positions:
+        starts[position] = start
+        start += offsets[position + 1] - offsets[position]
 
 
 @njit(types.int64(_MASK, _IDS, _MASK, _IDS), cache=True, **NO_ALLOCATION)
@@ -165,9 +176,9 @@ class Rows:
         if len(self.values) < (size := plan.offsets[plan.count]):
             values = np.empty(size + size // 2 * bool(len(self.values)), np.float32)
             if len(positions := self.list_positions()):
-                packed = self.gather_rows(positions)
+                packed, offsets = self.gather_rows(positions), plan.offsets
                 _scatter_rows(
-                    values, self.is_set, plan.offsets, positions, packed, _ALL_ROWS, False
+                    values, offsets, self.is_set, offsets, positions, packed, _ALL_ROWS, False
                 )
             self.values = values
 
@@ -175,27 +186,61 @@ class Rows:
         return self.is_set.nonzero()[0]
 
     def store_rows(self, positions: Ids, packed: Values) -> None:
-        self.reserve_rows()
-        offsets = self.plan.offsets
-        _scatter_rows(self.values, self.is_set, offsets, positions, packed, _ALL_ROWS, False)
+        self._write_rows(positions, packed, _ALL_ROWS, False)
 
     def add_rows(self, positions: Ids, packed: Values, is_selected: Mask | None = None) -> None:
         """`packed` has the values of all `positions`, selected or not."""
+        self._write_rows(positions, packed, _ALL_ROWS if is_selected is None else is_selected, True)
+
+    def _write_rows(self, positions: Ids, packed: Values, mask: Mask, adds: bool) -> None:
         self.reserve_rows()
-        mask = _ALL_ROWS if is_selected is None else is_selected
-        _scatter_rows(self.values, self.is_set, self.plan.offsets, positions, packed, mask, True)
+        offsets = self.plan.offsets
+        _scatter_rows(self.values, offsets, self.is_set, offsets, positions, packed, mask, adds)
 
     def gather_rows(self, positions: Ids, packed: Values | None = None) -> Values:
         """Return the values of `positions`, which are set, one row after another."""
         if packed is None:
             packed = np.empty(self.plan.count_values(positions), np.float32)
-        _gather_rows(packed, self.values, self.plan.offsets, positions)
+        self.gather_parts([(positions, packed)])
         return packed
+
+    def gather_parts(self, parts: list[tuple[Ids, Values]]) -> None:
+        """Like `gather_rows`, for each of the disjoint `parts`."""
+        for positions, packed in parts:
+            _gather_rows(packed, self.values, self.plan.offsets, positions)
 
     def take_rows(self, positions: Ids) -> tuple[Mask, Ids]:
         """Unset `positions`, but keep their values. Return which were set, as a mask and a list."""
         is_taken, taken = np.empty(len(positions), np.bool_), np.empty(len(positions), np.int64)
         return is_taken, taken[: _take_rows(self.is_set, positions, is_taken, taken)]
+
+
+class DeferredRows(Rows):
+    """Keeps the arguments of its writes, which must not change, and replays them in each gather.
+
+    That saves a pass over rows that are gathered only once (journal/server-cpu.md).
+    """
+
+    def __init__(self, plan: Plan) -> None:
+        super().__init__(plan)
+        self._writes: list[tuple[Ids, Values, Mask, bool]] = []
+
+    def reserve_rows(self) -> None:
+        if len(self.is_set) < self.plan.count:
+            self.is_set = extend_zeros(self.is_set, self.plan.capacity)
+
+    def _write_rows(self, positions: Ids, packed: Values, mask: Mask, adds: bool) -> None:
+        self.reserve_rows()
+        self.is_set[positions[mask] if len(mask) else positions] = True
+        self._writes.append((positions, packed, mask, adds))
+
+    def gather_parts(self, parts: list[tuple[Ids, Values]]) -> None:
+        offsets, count = self.plan.offsets, self.plan.count
+        starts, is_written = np.full(count, _NO_START), np.zeros(count, np.bool_)
+        for positions, packed in parts:
+            _assign_starts(starts, NO_VALUES, offsets, positions, packed)
+        for write in self._writes:
+            _scatter_rows(NO_VALUES, starts, is_written, offsets, *write)
 
 
 def extend_zeros(array: np.ndarray, length: int) -> np.ndarray:

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from ltps.exchange.context import Context
 from ltps.exchange.plans.plan import NO_POSITIONS, Plan, Rows
 from ltps.exchange.plans.step_plans import StepPlan
-from ltps.exchange.topology import Topology
 from ltps.exchange.worker.gradient import Gradient, TableGradients
 from ltps.tensors.layout import Ids, Layout, Values
 
@@ -40,9 +40,10 @@ def split_table_rows(layout: Layout, plan: StepPlan, tables: TableGradients) -> 
 
 
 class DenseTiles:
-    """Collects one step's dense gradient at a time."""
+    """Collects one step's dense gradient at a time. Its arrays must stay valid until they leave."""
 
-    def __init__(self, topology: Topology, plans: dict[int, Plan]) -> None:
+    def __init__(self, context: Context, plans: dict[int, Plan]) -> None:
+        topology, self._create_rows = context.topology, context.create_outgoing_rows
         self._tiles, self._plans = topology.tiles, plans
         self._buckets = list(plans)
         self._starts = [rows.start for rows in topology.tiles.values()]
@@ -74,12 +75,9 @@ class DenseTiles:
         for bucket in sorted(pieces):
             if bucket not in self._unsent_buckets:
                 raise ValueError(f"dense rows of {self._tiles[bucket]} have a second gradient")
-            rows = self._rows.setdefault(bucket, Rows(self._plans[bucket]))
+            rows = self._rows.setdefault(bucket, self._create_rows(self._plans[bucket]))
             for positions, values in pieces[bucket]:
-                if len(positions) == rows.plan.count:  # The tile leaves at once, so needs no copy.
-                    rows.values, rows.is_set = values.reshape(-1), np.ones(len(values), np.bool_)
-                else:
-                    rows.store_rows(positions, values.reshape(-1))
+                rows.store_rows(positions, values.reshape(-1))
             if np.count_nonzero(rows.is_set) >= self._trained_counts[bucket]:
                 del self._unsent_buckets[bucket]
                 yield bucket, self._rows.pop(bucket)

@@ -60,7 +60,7 @@ class WorkerExchange:
         self.update_assignment(context.assignment)
         self._tables = TableReads(context, self._plans, self._upstream)
         self.dense_reads = DenseReads(context, self._upstream)
-        self._tiles = DenseTiles(topology, tile_plans)
+        self._tiles = DenseTiles(context, tile_plans)
         identity, first_step = context.identity, context.first_step if is_initial else None
         self._member = Member(identity.peer_id, identity.index, first_step)
         self._provenance = Provenance(0, True, payloads.encode_workers(1 << identity.index), 0.0)
