@@ -1,10 +1,11 @@
 """Measures what standby copies cost a server, and how long the job then needs for a lost one.
 
-    python -m benchmarks.standby_cost reference 0 1 8
-    python -m benchmarks.standby_cost slice 0 1 8
+    python -m benchmarks.standby_cost reference off 0 1 8
+    python -m benchmarks.standby_cost slice off 0 1 8
 
-The numbers are values of checkpoint.standby_interval_step_count. "slice" has two shards with the
-size and the row load of the `full` job's, and "dense" a model of 2 million parameters.
+The numbers are values of checkpoint.standby_interval_step_count, and "off" also disables the undo
+log. "slice" has two shards with the size and the row load of the `full` job's, and "dense" a tower
+of 2 million parameters.
 """
 
 import json
@@ -83,7 +84,7 @@ def measure_loss(job: Job, step: int) -> str:
 
 def run_benchmark(
     job_name: str,
-    intervals: list[int],
+    intervals: list[str],
     step_count: int = 96,
     settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
 ) -> None:
@@ -91,7 +92,8 @@ def run_benchmark(
     job_file, assignments = JOBS[job_name]
     assignments = [*assignments, "job.step_count=100000", "checkpoint.interval_s=10000"]
     for interval in intervals:
-        options = [*assignments, f"checkpoint.standby_interval_step_count={interval}"]
+        setting = "rewind=false" if interval == "off" else f"standby_interval_step_count={interval}"
+        options = [*assignments, f"checkpoint.{setting}"]
         with tempfile.TemporaryDirectory() as directory, JobRunner(Path(directory)) as jobs:
             job = jobs.start_job(
                 job_file, *(f"--set={item}" for item in options + (settings or []))

@@ -49,6 +49,7 @@ from ltps.coordinator.unread_partitions import UnreadPartitionMonitor
 from ltps.coordinator.warm_start import WarmStartCheck
 from ltps.coordinator.worker_moves import WorkerMover
 from ltps.exchange.assignment import ExitCode, Outcome
+from ltps.exchange.rewind_limits import find_rewind_obstacle
 from ltps.link.interfaces import Message, PeerId
 from ltps.logs.control_events import JobStarted, RecoveryBlocked, StoreFailed
 from ltps.tensors.model import describe_model_difference
@@ -418,12 +419,11 @@ class JobController:
     def _request_rewind(
         self, generation: RunningGeneration, is_process_lost: bool
     ) -> RewindRequest:
-        if not self.cluster.config.checkpoint.rewind:
-            return RewindRequest("checkpoint.rewind is false")
+        model = self.cluster.model
+        if model and (obstacle := find_rewind_obstacle(self.cluster.config, model)):
+            return RewindRequest(obstacle)
         if not is_process_lost or (self._checkpoints and self._checkpoints.has_saved_final_step()):
             return RewindRequest("only a checkpoint repairs this failure")
-        if self.cluster.model and self.cluster.model.has_worker_optimizers:
-            return RewindRequest("the workers run an optimizer")
         if self._membership.restarting_indexes:
             return RewindRequest("a script has restarted to restore its state")
         if self._best.is_saving:

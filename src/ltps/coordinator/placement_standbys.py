@@ -3,9 +3,8 @@
 from collections import Counter
 
 from ltps.coordinator.cluster import Cluster
-from ltps.exchange.assignment import RETAINED_BYTE_LIMIT
+from ltps.exchange.rewind_limits import RETAINED_BYTE_LIMIT, count_dense_bytes, find_rewind_obstacle
 from ltps.link.interfaces import Peer
-from ltps.tensors.layout import DENSE_SEGMENT, DENSE_WIDTH, Layout
 
 _LAG_STEP_COUNT = 3
 """From a round's version until its copy is complete, and from the last version until the fence."""
@@ -14,10 +13,9 @@ _LAG_STEP_COUNT = 3
 def choose_standbys(cluster: Cluster, owners: list[Peer], servers: list[Peer]) -> dict[int, int]:
     """Return the index of one of `servers` by shard, or none if no rewind could use the copies."""
     interval, model = cluster.config.checkpoint.standby_interval_step_count, cluster.model
-    if not interval or model is None or model.has_worker_optimizers:
+    if not (interval and model) or find_rewind_obstacle(cluster.config, model):
         return {}
-    dense_bytes = 4 * DENSE_WIDTH * Layout(model, 1).segments[DENSE_SEGMENT].row_count
-    if (interval + _LAG_STEP_COUNT) * dense_bytes > RETAINED_BYTE_LIMIT:
+    if (interval + _LAG_STEP_COUNT) * count_dense_bytes(model) > RETAINED_BYTE_LIMIT:
         return {}
     members = [item for item in cluster.membership.members.values() if item.peer.role == "server"]
     placements = filter(None, (member.known_placement for member in members))

@@ -9,8 +9,6 @@ from ltps.link.interfaces import Peer, PeerId
 
 MAX_REWIND_STEP_COUNT = 256
 """No process keeps more steps for a rewind. Each kind of data also has a limit in bytes."""
-RETAINED_BYTE_LIMIT = 128 << 20
-"""That of a worker's gradients."""
 
 
 class Rewind(msgspec.Struct, frozen=True):

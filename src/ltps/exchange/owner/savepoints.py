@@ -13,6 +13,7 @@ from ltps.exchange.homes.transfers import LatePart
 from ltps.exchange.hop.inbox import Part
 from ltps.exchange.owner.history import OwnerHistory, PendingRows, VersionHistory
 from ltps.exchange.plans.plan import Plan, Rows
+from ltps.exchange.rewind_limits import find_rewind_obstacle
 from ltps.exchange.wire.payloads import Array
 from ltps.tensors.layout import Ids
 from ltps.tensors.shard_state import ShardState
@@ -27,10 +28,12 @@ class Savepoints:
         self._states = states
         self._incomplete: dict[int, dict[int, VersionHistory]] = {}
         """By version and shard."""
+        self._is_enabled = not find_rewind_obstacle(context.config, context.layout.model)
 
     def add_version(self, version: int, history: OwnerHistory) -> None:
-        self._incomplete[version] = {shard: VersionHistory(history) for shard in self._states}
-        self._add_savepoints(version, self._incomplete[version])
+        if self._is_enabled:
+            self._incomplete[version] = {shard: VersionHistory(history) for shard in self._states}
+            self._add_savepoints(version, self._incomplete[version])
 
     def restore_version(
         self, version: int, histories: dict[int, VersionHistory]

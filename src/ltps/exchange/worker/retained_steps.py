@@ -8,15 +8,13 @@ import dataclasses
 from collections import deque
 from collections.abc import Callable
 
-from ltps.exchange.assignment import RETAINED_BYTE_LIMIT
+from ltps.exchange.rewind_limits import RETAINED_BYTE_LIMIT, STEP_BYTE_LIMIT
 from ltps.exchange.worker.gradient import NO_ROWS, DenseViews, Gradient, StepPush, TableGradients
 from ltps.exchange.worker.reads import RowLookup
 from ltps.exchange.worker.worker import WorkerExchange
 from ltps.tensors.layout import Ids
 from ltps.tensors.model import Hyperparameters, NormLimit
 
-STEP_BYTE_LIMIT = 16 << 20
-"""Copying a larger gradient would cost more than 3% of a step that is bound by bandwidth."""
 _PINNED_PUSH_COUNT = 8
 """More than a worker can push once the owners have stopped, at the default staleness bound."""
 
