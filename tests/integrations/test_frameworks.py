@@ -60,6 +60,7 @@ def assert_results_equal(directory, expected_directory):
     [
         ("lightning", 7, 16),
         ("lightning manual", 10, 16),
+        ("lightning hooks", 10, 17),
         ("transformers", 10, 17),
         ("transformers stream", 8, 16),
         ("accelerate", 7, 16),

@@ -75,6 +75,39 @@ class ManualModule(Module):
         return [tables, tower], [torch.optim.lr_scheduler.ExponentialLR(tower, 0.9)]
 
 
+class HookModule(Module):
+    """Builds a dict of loaders for each epoch, from a file that `prepare_data` writes."""
+
+    def __init__(self):
+        super().__init__()
+        self.model.head[
+            0
+        ].p = 0  # Lightning starts a reloaded loader twice, and so draws two seeds.
+
+    def prepare_data(self):
+        if not (path := common.DIRECTORY / "samples.pt").exists():
+            torch.save(common.generate_samples(70, seed=1).tensors, path)
+
+    def train_dataloader(self):
+        samples = torch.utils.data.TensorDataset(*torch.load(common.DIRECTORY / "samples.pt"))
+        short = common.generate_samples(12, seed=5 + self.current_epoch)
+        return {"long": DataLoader(samples, 4, num_workers=1), "short": DataLoader(short, 2)}
+
+    def training_step(self, batch, batch_index):
+        batch = [torch.cat(parts) for parts in zip(*batch.values(), strict=True)]
+        loss = super().training_step(batch, batch_index)
+        self.log("maximum", loss, sync_dist=True, reduce_fx="max")
+        return loss
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.Adafactor(self.parameters())  # The workers run it.
+        step_count = self.trainer.estimated_stepping_batches
+        scheduler = torch.optim.lr_scheduler.OneCycleLR(
+            optimizer, 0.05, step_count, cycle_momentum=False
+        )
+        return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+
 if common.IS_REFERENCE:
     options = {"strategy": "ddp", "devices": 2}
 else:
@@ -87,6 +120,10 @@ if IS_MANUAL:
     module = ManualModule()
     loader = DataLoader(common.Stream(list(samples)[common.RANK :: 2]), batch_size=4)
     options |= {"max_steps": 36, "enable_checkpointing": False}
+elif "hooks" in common.OPTIONS:
+    module, loader = HookModule(), None
+    options |= {"max_epochs": 3, "limit_train_batches": 7, "val_check_interval": 3}
+    options |= {"reload_dataloaders_every_n_epochs": 1, "max_time": {"hours": 1}}
 else:
     module = Module()
     loader = DataLoader(samples, batch_size=4, shuffle=True)

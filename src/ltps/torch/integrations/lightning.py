@@ -7,6 +7,7 @@ import functools
 import importlib
 import inspect
 import itertools
+import math
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
@@ -19,7 +20,7 @@ from torch.optim import Optimizer
 
 from ltps.tensors.model import Initializer
 from ltps.torch.data.batches import GetIds
-from ltps.torch.integrations.session import RESUME_ADVICE, Session
+from ltps.torch.integrations.session import RESUME_ADVICE, Session, refuse_saving_tables
 from ltps.torch.restore.object_kinds import mark_transient
 from ltps.torch.restore.serialization import decode_value, encode_value
 from ltps.torch.trainer import Trainer, get_job_config, get_worker_count, get_worker_index
@@ -80,7 +81,6 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
     def _check_trainer(self, trainer: Any) -> None:
         unsupported = {
             "a second fit()": self.session,
-            f"fit(ckpt_path=...); {RESUME_ADVICE}": trainer.ckpt_path,
             "sync_batchnorm=True": self._layer_sync,
             "val_check_interval as a duration": getattr(trainer, "_val_check_time_interval", None),
             "training_step(dataloader_iter)": "dataloader_iter"
@@ -91,6 +91,8 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
             unsupported[f"the callback {type(callback).__name__}"] = is_refused
         if names := [name for name, is_used in unsupported.items() if is_used]:
             raise ValueError(f"LtpsStrategy does not support {', '.join(names)}")
+        if trainer.checkpoint_callbacks:
+            refuse_saving_tables(self.model, "ModelCheckpoint", "enable_checkpointing=False")
 
     def setup(self, trainer: Any) -> None:
         if trainer.state.fn != "fit":
@@ -100,14 +102,9 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
         loop = trainer.fit_loop.epoch_loop
         saved_objects = [config.scheduler for config in self.lr_scheduler_configs]
         saved_objects.insert(0, _LoggedValues(loop._results, self))
-        session = self.session = Session(
+        self.session = Session(
             self.lightning_module, self.optimizers, saved_objects, self._trainer_options
         )
-        if session.table_names and trainer.checkpoint_callbacks:
-            raise ValueError(
-                f"ModelCheckpoint cannot save the tables {session.table_names}, which are on the "
-                "shards; pass enable_checkpointing=False, since the job saves and exports the model"
-            )
         for wrapper in self._lightning_optimizers:
             vars(wrapper)["zero_grad"] = functools.partial(self._clear_gradients, wrapper.optimizer)
         displays = pl.callbacks.ProgressBar, pl.callbacks.ModelSummary
@@ -141,6 +138,11 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
         trainer = self.lightning_module.trainer
         if self.session and trainer.state.fn == "fit" and not trainer.sanity_checking:
             self.session.log_validation(trainer._results.metrics(on_step=False)["callback"])
+
+    def load_checkpoint(self, *arguments: Any, **options: Any) -> Any:
+        if self.lightning_module.trainer.state.fn == "fit":
+            raise ValueError(f"remove ckpt_path from fit(): {RESUME_ADVICE}")
+        return super().load_checkpoint(*arguments, **options)
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
         """The optimizer's state is on the shards, so the file must not look resumable."""
@@ -241,13 +243,17 @@ class _LoggedValues:
 
 @dataclasses.dataclass
 class _MarkedStream:
-    """Yields each batch with the epoch's batch count if it is the last, and otherwise with 0."""
+    """Yields each batch with the epoch's batch count, or with 0 while that is unknown."""
 
     datasets: list[Any]
     """The loaders, under a name by which the data position finds them."""
     combined_loader: Any
+    batch_count: float
 
-    def __iter__(self) -> Iterator[tuple[Any, int]]:
+    def __iter__(self) -> Iterator[tuple[Any, float]]:
+        if self.batch_count < math.inf:  # Lightning reads ahead only without a length.
+            yield from ((item[0], self.batch_count) for item in self.combined_loader)
+            return
         items = itertools.chain(self.combined_loader, [None])
         for count, (item, following) in enumerate(itertools.pairwise(items), 1):
             yield item[0], 0 if following else count  # type: ignore[index]
@@ -298,7 +304,7 @@ class _FitLoop(pl.loops._FitLoop):
             super().advance()  # It raises.
         source, is_marked = loader.iterables, False
         if loader.flattened != [source] or not pl.utilities.data.sized_len(source):
-            source, is_marked = _MarkedStream(loader.flattened, loader), True
+            source, is_marked = _MarkedStream(loader.flattened, loader, self.max_batches), True
         loop.reset()
         with contextlib.closing(session.generate_batches(source)) as batches:
             for item in batches:

@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from ltps.control.script_messages import LAST_ITERATION
-from ltps.torch.model.remote_table import RemoteWeight
+from ltps.torch.model.dense_embeddings import find_table_candidates, find_torchrec_tables
 from ltps.torch.restore.object_kinds import mark_transient
 from ltps.torch.restore.script_frames import generate_frames
 from ltps.torch.trainer import Trainer
@@ -37,12 +37,6 @@ class Session:
         self._state = self.trainer._steps.state
         *_, script_frame = generate_frames(None)
         self._state.variables.enter_block(script_frame)
-        self.table_names = [
-            name
-            for name, parameter in model.named_parameters()
-            if isinstance(parameter, RemoteWeight) and not parameter.table.is_readable
-        ]
-        """Of the tables that `model.state_dict()` cannot read."""
         self._optimizers = optimizers
         self._stepped_rates: dict[Optimizer, list[float]] = {}
         """Of each optimizer whose `step` awaits those of the others."""
@@ -144,6 +138,16 @@ class Session:
         except BaseException as error:
             self.trainer.__exit__(type(error))
             raise
+
+
+def refuse_saving_tables(model: nn.Module, saver_name: str, remedy: str) -> None:
+    """`model.state_dict()` can read only the tables of TorchRec."""
+    tables = find_table_candidates(model).difference(find_torchrec_tables(model))
+    if names := [name for name, parameter in model.named_parameters() if parameter in tables]:
+        raise ValueError(
+            f"{saver_name} cannot save the tables {names}, which are on the shards; pass {remedy}, "
+            "since the job saves and exports the model"
+        )
 
 
 def _get_rates(optimizer: Optimizer) -> list[float]:

@@ -14,7 +14,7 @@ from torch.utils.data import DataLoader, IterableDataset
 from ltps.tensors.model import Initializer
 from ltps.torch.data.batches import GetIds
 from ltps.torch.integrations.accelerate import Accelerator
-from ltps.torch.integrations.session import RESUME_ADVICE
+from ltps.torch.integrations.session import RESUME_ADVICE, refuse_saving_tables
 from ltps.torch.restore.object_kinds import mark_transient
 
 
@@ -68,16 +68,13 @@ class Trainer(transformers.Trainer):
             raise ValueError(f"remove resume_from_checkpoint: {RESUME_ADVICE}")
         if trial is not None or self.accelerator.session:
             raise RuntimeError("a job calls train() once, so it cannot run hyperparameter_search()")
+        if self.args.save_strategy != "no":
+            refuse_saving_tables(self.model, "transformers", 'save_strategy="no"')
         return super().train(None, None, *arguments, **options)
 
     def _prepare_for_training(self, *arguments: Any, **options: Any) -> Any:
         result = super()._prepare_for_training(*arguments, **options)
-        session = self.accelerator.start_session(self.lr_scheduler)
-        if session.table_names and self.args.save_strategy != "no":
-            raise ValueError(
-                f"transformers cannot save the tables {session.table_names}, which are on the "
-                'shards; pass save_strategy="no", since the job saves and exports the model'
-            )
+        self.accelerator.start_session(self.lr_scheduler)
         for callback in self.callback_handler.callbacks:
             is_logger = type(callback).__module__.startswith("transformers.integrations")
             if is_logger or isinstance(callback, transformers.ProgressCallback):

@@ -1,0 +1,54 @@
+"""The frameworks' examples change at most five lines, and learn through packet loss."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from ltps.launcher.addresses import LOOPBACK_HOST
+from tests.support.jobs import TIMEOUT_S
+from tests.support.ports import find_free_tcp_port
+from tests.training.settings import EXACT_MODE
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+FAULTS = [{"drop": 0.03}]
+
+
+@pytest.mark.parametrize(
+    ("script", "name", "low", "high"),
+    [
+        ("lightning_ranker/train.py", "auc", 0.9, 1),
+        ("hugging_face/train.py", "eval_loss", 0, 1),  # Chance is 3.9.
+        ("hugging_face/train_accelerate.py", "eval_loss", 0, 1),
+    ],
+)
+def test_example_learns_and_selects_a_checkpoint(jobs, monkeypatch, script, name, low, high):
+    monkeypatch.chdir(jobs.directory)
+    path = EXAMPLES_DIRECTORY / script
+    assert path.read_text().count("  # ltps\n") <= 5
+    job = jobs.run_job(path.with_name("job.toml"), overrides={"job.script": path}, faults=FAULTS)
+    values = [event["values"][name] for event in job.read_events("metrics", source="evaluation")]
+    assert len(values) == 3 and low < values[-1] <= high
+    best = json.loads((job.output_directory / "best" / "metrics.json").read_text())
+    assert best["metrics"][name] == (max if low else min)(values)
+    assert not job.read_events("model_notice", is_warning=True)
+
+
+def read_last_loss(output):
+    return float(re.search(r"last loss: (\S+)", output)[1])
+
+
+def test_torchrec_port_matches_distributed_model_parallel(jobs, monkeypatch):
+    directory = EXAMPLES_DIRECTORY / "torchrec_dlrm"
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    command += [f"--master-addr={LOOPBACK_HOST}", f"--master-port={find_free_tcp_port()}"]
+    output = subprocess.check_output(
+        [*command, directory / "train_dmp.py"], text=True, timeout=TIMEOUT_S
+    )
+    job = jobs.run_job(directory / "job.toml", overrides=EXACT_MODE)
+    assert read_last_loss(job.read_output()) == pytest.approx(read_last_loss(output), abs=1e-4)
+    assert read_last_loss(output) < 0.1  # Chance is 0.69.
