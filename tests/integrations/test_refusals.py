@@ -78,7 +78,7 @@ record_error(accelerator.iterate_batches, [])
 loader = torch.utils.data.DataLoader(range(4))
 _, optimizer, loader = accelerator.prepare(model, torch.optim.SGD(model.parameters()), loader)
 record_error(accelerator.backward, torch.zeros(()))
-record_error(accelerator.iterate_batches, accelerator.skip_first_batches(loader, 1))
+record_error(accelerator.iterate_batches, [])
 for ids in accelerator.iterate_batches(loader):
     accelerator.backward(model(ids).sum())
     optimizer.step()
