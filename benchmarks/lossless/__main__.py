@@ -17,6 +17,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.jobs import JOB_TIMEOUT_S, LoggedProcess, format_overrides
+from benchmarks.testbed import DISABLED_OFFLOADS
 from ltps.logs.event_log import read_events
 
 SCRIPT_PATH = Path(__file__).with_name("train.py")
@@ -49,6 +50,19 @@ def build_command(
     return [python, "-m", "ltps", "run", job_path, output_option, *format_overrides(options.set)]
 
 
+def build_namespace_prefix(loss_percent: float | None) -> list[str]:
+    """Return the prefix of a command whose loopback device drops packets of 1,500 bytes."""
+    if loss_percent is None:
+        return []
+    features = " ".join(f"{feature} off" for feature in DISABLED_OFFLOADS)
+    rules = (
+        "add table ip loss; add chain ip loss input { type filter hook input priority 0; }; "
+        f"add rule ip loss input numgen random mod 1000000 > {999_999 - round(1e4 * loss_percent)} drop"
+    )
+    setup = f"ip link set lo up mtu 1500 && ethtool -K lo {features} && nft '{rules}'"
+    return ["unshare", "--net", "sh", "-c", f'{setup} && exec "$@"', "sh"]
+
+
 def wait_for_steps(job: LoggedProcess, path: Path, step_count: int) -> list[float]:
     """Return the start time of each step so far."""
     deadline = time.monotonic() + JOB_TIMEOUT_S
@@ -72,6 +86,7 @@ def measure_job(options: argparse.Namespace, python: str, model: str, loop: str)
         directory = Path(name)
         (path := directory / "steps.txt").touch()
         command = build_command(options, python, [model, loop, str(path)], directory)
+        command[:0] = build_namespace_prefix(options.loss_percent)
         with LoggedProcess(command, directory / "output.txt") as job:
             wait_for_steps(job, path, WARMUP_STEP_COUNT - 1)
             processes = job.list_processes()
@@ -86,8 +101,9 @@ def measure_job(options: argparse.Namespace, python: str, model: str, loop: str)
             cpu_s = sum_cpu_times(processes, roles) - first_cpu_s
             memory_bytes = sum(process.memory_full_info().pss for process in processes)
     intervals = [end - start for start, end in itertools.pairwise(times[first_count - 1 :])]
+    step_ms = 1000 * statistics.median(intervals), 1000 * statistics.mean(intervals)
     cpu_ms = [1000 * cpu_s[key] / len(intervals) for key in ("all", *ROLES)]
-    return [1000 * statistics.median(intervals), *cpu_ms, memory_bytes / 2**20]
+    return [*step_ms, *cpu_ms, memory_bytes / 2**20]
 
 
 def main() -> None:
@@ -105,9 +121,18 @@ def main() -> None:
     parser.add_argument("--worker-count", type=int, default=6)
     parser.add_argument("--step-count", type=int, default=30)
     parser.add_argument("--run-count", type=int, default=3)
+    parser.add_argument(
+        "--loss-percent", type=float, help="of the kernel, at an MTU of 1,500; needs root"
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    columns = "median_step_ms", "cpu_ms", *(f"{role}s_cpu_ms" for role in ROLES), "pss_mib"
+    columns = (
+        "median_step_ms",
+        "mean_step_ms",
+        "cpu_ms",
+        *(f"{role}s_cpu_ms" for role in ROLES),
+        "pss_mib",
+    )
     print("model", "loop", "python", *columns, sep=",")
     for model, _, loop, (index, python) in itertools.product(
         options.models, range(options.run_count), options.loops, enumerate(options.pythons)
