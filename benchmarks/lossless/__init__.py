@@ -1,1 +1,1 @@
-"""Compares ltps with gloo and TorchRec on loopback, without loss."""
+"""Compares ltps with gloo and TorchRec on loopback, by default without loss."""

@@ -133,6 +133,7 @@ else:
         pl.callbacks.ModelCheckpoint(monitor="val_loss"),
     ]
 held_out = DataLoader(common.generate_samples(30, seed=2), batch_size=8)
+options["logger"] = pl.loggers.CSVLogger(common.DIRECTORY, version=common.RANK)
 trainer = pl.Trainer(accelerator="cpu", default_root_dir=common.DIRECTORY, **options)
 trainer.fit(module, loader, held_out)
 common.save_reference_model(module)

@@ -120,6 +120,12 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
             )
         return self.session
 
+    def on_train_start(self) -> None:
+        """Each worker has chosen the version of its log directory alone."""
+        for callback in self.lightning_module.trainer.checkpoint_callbacks:
+            if isinstance(callback, pl.callbacks.ModelCheckpoint):
+                callback.dirpath = self.broadcast(str(callback.dirpath))
+
     def pre_backward(self, closure_loss: Tensor) -> None:
         self._get_session("backward()").record_loss(closure_loss)
 
