@@ -135,7 +135,7 @@ class Session:
         """An exception in a step that a rollback has discarded only restarts the script."""
         try:
             yield
-        except BaseException as error:
+        except Exception as error:
             self.trainer.__exit__(type(error))
             raise
 
