@@ -55,9 +55,10 @@ def build_namespace_prefix(loss_percent: float | None) -> list[str]:
     if loss_percent is None:
         return []
     features = " ".join(f"{feature} off" for feature in DISABLED_OFFLOADS)
+    threshold = 999_999 - round(1e4 * loss_percent)
     rules = (
         "add table ip loss; add chain ip loss input { type filter hook input priority 0; }; "
-        f"add rule ip loss input numgen random mod 1000000 > {999_999 - round(1e4 * loss_percent)} drop"
+        f"add rule ip loss input numgen random mod 1000000 > {threshold} drop"
     )
     setup = f"ip link set lo up mtu 1500 && ethtool -K lo {features} && nft '{rules}'"
     return ["unshare", "--net", "sh", "-c", f'{setup} && exec "$@"', "sh"]

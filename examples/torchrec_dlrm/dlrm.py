@@ -1,4 +1,4 @@
-"""TorchRec's DLRM and optimizers, and synthetic clicks. Both training scripts use them unchanged."""
+"""TorchRec's DLRM and optimizers, and synthetic clicks. Both training scripts use them."""
 
 import torch
 import torchrec
