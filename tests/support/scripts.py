@@ -10,7 +10,7 @@ from safetensors.numpy import load_file
 
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import wait_until
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 SINGLE_WORKER = {**EXACT_MODE, "cluster.worker_count": 1, "cluster.shard_count": 1}
 BEST_SCORE = {"checkpoint.best_metric": "score", "checkpoint.best_mode": "max"}
@@ -192,7 +192,7 @@ def continue_script(jobs):
 
 def run_with_rollback(jobs, script, settings=None):
     """Kill a server once `script` calls `wait_for_fault`, which returns after the rollback."""
-    settings = SINGLE_WORKER | {"cluster.shard_count": 3} | (settings or {})
+    settings = SINGLE_WORKER | ROLLBACKS | {"cluster.shard_count": 3} | (settings or {})
     job = jobs.start_job(write_job(jobs, script, settings))
     wait_for_script(jobs, job)
     if "checkpoint.best_metric" in settings:

@@ -6,3 +6,5 @@ EXACT_MODE = {
     "transport.encoding": "fp32",
     "cluster.failure_timeout_s": 30,
 }
+ROLLBACKS = {"checkpoint.rewind": False}
+"""For a test of what a lost process causes where no rewind is possible."""

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from ltps.exchange.assignment import ExitCode
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 VALIDATION_SCRIPT = """
     import sys, time, torch, ltps
@@ -33,7 +33,9 @@ VALIDATION_SCRIPT = """
 
 @pytest.mark.parametrize("fault", ["rollback", "preemption", "raise"])
 def test_fault_outside_a_step_loses_nothing(jobs, fault):
-    job_file = jobs.write_job(VALIDATION_SCRIPT, {**EXACT_MODE, "job.arguments": [fault]})
+    job_file = jobs.write_job(
+        VALIDATION_SCRIPT, {**EXACT_MODE, **ROLLBACKS, "job.arguments": [fault]}
+    )
     job = jobs.start_job(job_file)
     if fault == "raise":
         job.wait_for_exit(ExitCode.FAILED)

@@ -187,7 +187,7 @@ with Trainer(model, SGD(model.parameters(), 2.0)) as trainer:
 
 
 def test_workers_read_their_streams_again_at_the_same_time_and_the_status_says_so(jobs):
-    job_file = write_job(jobs, BLOCKED_REPLAY, {"job.step_count": 6})
+    job_file = write_job(jobs, BLOCKED_REPLAY, {"job.step_count": 6, "checkpoint.rewind": False})
     jobs.run_job(job_file, overrides={"job.step_count": 3})
     job = jobs.start_job(job_file)
     job.wait_for_event("position_restoring", lambda _: (jobs.directory / "killed").exists())

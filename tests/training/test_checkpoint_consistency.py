@@ -10,6 +10,7 @@ from safetensors.numpy import load_file
 from ltps.checkpoint.export import find_newest_checkpoint
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import wait_until
+from tests.training.settings import ROLLBACKS
 
 DEFAULT_ENCODING = {"transport.encoding": None}
 BUFFER_SCRIPT = """
@@ -116,7 +117,7 @@ def test_best_version_without_a_late_batch_is_exported_but_not_restored(jobs):
                 while not closed_path.with_name("killed").exists():
                     time.sleep(0.02)"""
     script = LATE_BATCH_SCRIPT.format(after_late_step=after_late_step)
-    job = jobs.start_job(jobs.write_job(script, LATE_BATCH_SETTINGS | BEST_SETTINGS))
+    job = jobs.start_job(jobs.write_job(script, LATE_BATCH_SETTINGS | BEST_SETTINGS | ROLLBACKS))
     score_path = job.output_directory / "best/metrics.json"
     wait_until(score_path.exists)
     job.signal_node("server:1")
@@ -146,7 +147,7 @@ def test_rollbacks_under_packet_loss_lose_no_row(jobs):
                     trainer.stop_job()
     """
     settings = DEFAULT_ENCODING | {"checkpoint.interval_s": 1, "transport.error_correction": False}
-    job = jobs.start_job(jobs.write_job(script, settings), faults=[{"drop": 0.05}])
+    job = jobs.start_job(jobs.write_job(script, settings | ROLLBACKS), faults=[{"drop": 0.05}])
     for generation in (1, 2, 3):
         job.wait_for_event("checkpoint_saved", generation=generation)
         job.signal_node("server:1")

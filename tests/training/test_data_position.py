@@ -12,7 +12,7 @@ from tests.training.scripts.count_items import (
     LOOP_STYLES,
     PATH,
 )
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 PARTITION_SIZE = 120
 STEP_COUNT = PARTITION_SIZE * EPOCH_COUNT // BATCHES_PER_STEP
@@ -31,7 +31,9 @@ def start_counting_job(jobs, loop_style, partition_sizes, **options):
 def run_job_with_kill(jobs, loop_style, node):
     """Kill `node` a few steps after a checkpoint of the second epoch."""
     with delay_steps(jobs.directory, first_step=STEP_COUNT // 2 + 5) as prefix:
-        job = start_counting_job(jobs, loop_style, [PARTITION_SIZE] * 2, command_prefix=prefix)
+        job = start_counting_job(
+            jobs, loop_style, [PARTITION_SIZE] * 2, command_prefix=prefix, overrides=ROLLBACKS
+        )
         saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
         job.wait_for_step(saved["step"] + 3)
         status = read_status(job.output_directory)

@@ -6,7 +6,7 @@ import numpy as np
 
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import wait_until
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 EPOCH_SCRIPT = """
     import sys, time, torch, ltps
@@ -48,7 +48,12 @@ LOOKUP_SCRIPT = """
         time.sleep(trainer.worker_index)  # The other workers exit meanwhile.
         trainer.log_metrics(dict(enumerate(model(ids))))
 """
-EPOCH_SETTINGS = {**EXACT_MODE, "cluster.worker_count": 3, "checkpoint.interval_s": 3600}
+EPOCH_SETTINGS = {
+    **EXACT_MODE,
+    **ROLLBACKS,
+    "cluster.worker_count": 3,
+    "checkpoint.interval_s": 3600,
+}
 EXPECTED_WEIGHTS = [222, 222, 2220]
 
 

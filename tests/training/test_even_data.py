@@ -15,7 +15,7 @@ from tests.support.jobs import wait_until
 from tests.support.slow_steps import delay_steps
 from tests.training.scripts import data_cases
 from tests.training.scripts.data_cases import Case
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 PAUSE_SCRIPT = """
     import os, signal, sys, time, torch, ltps
@@ -110,7 +110,7 @@ def test_job_waits_for_a_site_that_alone_can_read_its_data(jobs):
     ],
 )
 def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
-    settings = {**EXACT_MODE, "job.arguments": [json.dumps(dataclasses.asdict(case))]}
+    settings = {**EXACT_MODE, **ROLLBACKS, "job.arguments": [json.dumps(dataclasses.asdict(case))]}
     job_file = jobs.write_job(data_cases.PATH, settings)
     jobs.run_job(job_file, overrides={"job.step_count": 10})
     with delay_steps(jobs.directory, first_step=30) as prefix:

@@ -14,6 +14,7 @@ from tests.support.scripts import (
     wait_while_running,
     write_job,
 )
+from tests.training.settings import ROLLBACKS
 
 TWO_EPOCHS = """
 model = UseCounts(60)
@@ -198,7 +199,8 @@ STEP_AFTER_BREAK = STEP_AFTER_LOOP.replace("DataLoader(range(5))", "DataLoader(r
 )
 def test_job_survives_a_lost_server(jobs, statement):
     script = ROLLED_BACK_LOOP.format(statement=statement)
-    job = jobs.start_job(write_job(jobs, script, SINGLE_WORKER | {"cluster.shard_count": 3}))
+    settings = SINGLE_WORKER | ROLLBACKS | {"cluster.shard_count": 3}
+    job = jobs.start_job(write_job(jobs, script, settings))
     wait_while_running(job, (jobs.directory / "waiting").exists)
     first_generation = job.wait_for_event("generation_started")
     job.signal_node("server:1")

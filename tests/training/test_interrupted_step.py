@@ -16,7 +16,7 @@ SCRIPT = """
 
 def test_step_that_a_rollback_interrupts_logs_no_loss(jobs):
     settings = {"job.step_count": 6, "cluster.worker_count": 1, "cluster.shard_count": 3}
-    job = jobs.start_job(jobs.write_job(SCRIPT, settings))
+    job = jobs.start_job(jobs.write_job(SCRIPT, settings | {"checkpoint.rewind": False}))
     job.wait_for_step(2)
     job.signal_node("server:1")
     job.wait_for_exit()

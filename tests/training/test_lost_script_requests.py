@@ -5,6 +5,7 @@ import signal
 import time
 
 import numpy as np
+import pytest
 
 from ltps.exchange.assignment import ExitCode
 from tests.support.scripts import (
@@ -104,7 +105,8 @@ def test_validation_that_called_stop_job_is_repeated_after_a_rollback(jobs):
     assert job.load_model()["counts"] == 4
 
 
-def test_restarted_worker_gets_the_mean_of_its_first_start(jobs):
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_restarted_worker_gets_the_mean_of_its_first_start(jobs, has_rewinds):
     script = """
     model = UseCounts(1)
     with Trainer(model, SGD(model.parameters(), 1.0)) as trainer:
@@ -115,7 +117,7 @@ def test_restarted_worker_gets_the_mean_of_its_first_start(jobs):
                 wait_for_fault()
             trainer.minimize_loss(model(0))
     """
-    job = jobs.start_job(write_job(jobs, script))
+    job = jobs.start_job(write_job(jobs, script, {"checkpoint.rewind": has_rewinds}))
     wait_for_script(jobs, job)
     job.signal_node("worker:1")
     continue_script(jobs)

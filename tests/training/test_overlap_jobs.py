@@ -3,6 +3,7 @@
 import re
 
 import numpy as np
+import pytest
 
 from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE
@@ -71,8 +72,10 @@ def test_doctor_reports_the_overlap_and_counts_early_rows(jobs):
     assert re.findall(size_pattern, split) == re.findall(size_pattern, separate) != []
 
 
-def test_tiles_and_pending_layers_survive_loss_and_a_rollback(jobs):
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_tiles_and_pending_layers_survive_loss_and_a_lost_server(jobs, has_rewinds):
     settings = {"job.step_count": 24, "transport.host_relay": True, "checkpoint.interval_s": 0.5}
+    settings["checkpoint.rewind"] = has_rewinds
     job_file = jobs.write_job(SCRIPT, SETTINGS | settings)
     separate = jobs.run_job(
         job_file, overrides={"job.arguments": ["separate"]}, output_name="plain"

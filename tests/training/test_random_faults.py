@@ -97,8 +97,9 @@ def inject_fault(job, fault):
         os.kill(pid, signal.SIGCONT)
 
 
-def run_job_with_fault(jobs, loop, fault):
-    job = jobs.start_job(job_file := write_loop_job(jobs, loop, [fault], "job"))
+def run_job_with_fault(jobs, loop, fault, has_rewinds):
+    job_file = write_loop_job(jobs, loop, [fault], "job")
+    job = jobs.start_job(job_file, overrides={"checkpoint.rewind": has_rewinds})
     path = jobs.directory / "fault-0.due"
     wait_until(lambda: path.exists() or job.process.poll() is not None)
     assert path.exists(), job.read_output()
@@ -112,11 +113,11 @@ def run_job_with_fault(jobs, loop, fault):
     return job
 
 
-def assert_fault_costs_only_time(jobs, loop, fault):
+def assert_fault_costs_only_time(jobs, loop, fault, has_rewinds=False):
     print(loop, fault, sep="\n")
     reference_file = write_loop_job(jobs, loop, [], "reference")
     expected = jobs.run_job(reference_file, output_name="reference").load_model()
-    job = run_job_with_fault(jobs, loop, fault)
+    job = run_job_with_fault(jobs, loop, fault, has_rewinds)
     actual, report = job.load_model(), job.get_report()
     missing = (expected["counts.weight"] - actual["counts.weight"]).round(3)
     missing_counts = missing.reshape(len(loop.batch_counts), -1).sum(1) / drawn_loop.BATCH_SIZE
@@ -135,10 +136,11 @@ def assert_fault_costs_only_time(jobs, loop, fault):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_fault_in_a_random_loop(jobs, seed):
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_random_fault_in_a_random_loop(jobs, seed, has_rewinds):
     generator = random.Random(seed)
     loop = draw_loop(generator)
-    assert_fault_costs_only_time(jobs, loop, draw_fault(generator, loop))
+    assert_fault_costs_only_time(jobs, loop, draw_fault(generator, loop), has_rewinds)
 
 
 def test_worker_that_is_killed_in_a_validation_repeats_it(jobs):
@@ -154,9 +156,10 @@ def test_stateless_worker_rejoins_without_a_rollback(jobs):
     assert len(job.read_events("generation_started")) == 1
 
 
-def test_worker_that_draws_random_numbers_does_not_repeat_them(jobs):
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_worker_that_draws_random_numbers_does_not_repeat_them(jobs, has_rewinds):
     loop = Loop("function", [8] * 2, has_dropout=True)
-    assert_fault_costs_only_time(jobs, loop, Fault("kill_worker", 10))
+    assert_fault_costs_only_time(jobs, loop, Fault("kill_worker", 10), has_rewinds)
 
 
 def test_first_edit_during_an_absence_rolls_back_and_counts_only_the_remaining_skips(jobs):

@@ -242,7 +242,11 @@ with Trainer(model, SGD(model.parameters(), 0.1), state={"target": target}) as t
 
 
 def test_rollback_to_other_initial_weights_repeats_their_copy_into_the_state(jobs):
-    settings = {"cluster.worker_count": 2, "checkpoint.interval_s": 3600}
+    settings = {
+        "cluster.worker_count": 2,
+        "checkpoint.interval_s": 3600,
+        "checkpoint.rewind": False,
+    }
     jobs.run_job(write_job(jobs, TARGET_NETWORK, settings))
     assert (jobs.directory / "killed").exists()
     assert [path.read_text() for path in jobs.directory.glob("*.error")] == ["0.0", "0.0"]

@@ -5,7 +5,7 @@ import pytest
 
 from tests.support.jobs import wait_until
 from tests.support.scripts import BEST_SCORE, run_with_rollback
-from tests.training.settings import EXACT_MODE
+from tests.training.settings import EXACT_MODE, ROLLBACKS
 
 SCRIPT = """
     import time, torch, ltps
@@ -43,7 +43,9 @@ def test_rollback_in_a_validation_leaves_no_trace(jobs, scale, handler):
     (jobs.directory / "inputs").mkdir()
     (jobs.directory / "inputs/targets.py").write_text("import torch\nvalues = torch.ones(4)")
     script = SCRIPT.format(scale=scale, handler=handler)
-    job = jobs.start_job(jobs.write_job(script, EXACT_MODE | {"checkpoint.interval_s": 3600}))
+    job = jobs.start_job(
+        jobs.write_job(script, EXACT_MODE | ROLLBACKS | {"checkpoint.interval_s": 3600})
+    )
     wait_until((jobs.directory / "waiting").exists)
     job.signal_node("server:1")
     job.wait_for_event("generation_started", generation=2)

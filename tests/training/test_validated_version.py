@@ -222,7 +222,8 @@ def test_validation_gets_the_buffers_of_a_worker_whose_last_batch_was_discarded(
     assert job.load_model()["owner"] == 1
 
 
-def test_validation_within_the_loop_is_repeated_with_a_restarted_worker_0(jobs):
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_validation_within_the_loop_is_repeated_with_a_restarted_worker_0(jobs, has_rewinds):
     script = """
     model = UseCounts(1)
     model.register_buffer("owner", torch.zeros(()))
@@ -237,7 +238,9 @@ def test_validation_within_the_loop_is_repeated_with_a_restarted_worker_0(jobs):
             if index == 4:
                 wait_for_fault()
     """
-    job = jobs.start_job(write_job(jobs, script, EXACT_MODE | BEST_SCORE))
+    job = jobs.start_job(
+        write_job(jobs, script, EXACT_MODE | BEST_SCORE | {"checkpoint.rewind": has_rewinds})
+    )
     wait_for_script(jobs, job)
     job.wait_for_event("checkpoint_saved")
     job.signal_node("worker:0")

@@ -14,6 +14,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from ltps.checkpoint.evaluated_checkpoint import describe_stop, get_current_checkpoint
 from ltps.config.schema import DataScope, JobConfig
 from ltps.exchange.assignment import ExitCode
+from ltps.exchange.rewind_limits import find_rewind_obstacle
 from ltps.logs.table_events import ModelNotice
 from ltps.logs.training_events import MetricsLogged
 from ltps.tensors.layout import Ids, Values
@@ -167,7 +168,8 @@ class Trainer:
         parts = self._replica, local_state, self._schedule, prefetcher
         self._steps = WorkerSteps(self._client, *parts)
         if self._spec.has_worker_optimizers:
-            self._steps.recorder.problem = "the workers run an optimizer"
+            self._steps.handover_problem = "the workers run an optimizer"
+        self._steps.recorder.is_enabled = not find_rewind_obstacle(self.config, self._spec)
         self._loop = TrainingLoop(self._client, self._steps, *parts)
         self._averager = MetricAverager(self._client, self._steps, self._replica, local_state)
         if self.worker_count > 1:

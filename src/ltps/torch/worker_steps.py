@@ -53,6 +53,8 @@ class WorkerSteps:
         self.norm_limit: NormLimit | None = None
         """That with which the shards clip the open step."""
         self.norm_results = NormResults()
+        self.handover_problem: str | None = None
+        """Set by the owner if no spare can continue from any state of this job."""
         self.recorder = StepRecorder(client.submit_record)
         self._client = client
         self._local_state = local_state
@@ -325,10 +327,10 @@ class WorkerSteps:
             self.state.encode_record()
         except RecordError as error:
             return str(error)
-        return self.recorder.problem or (encode or self.state.take_snapshot())()
+        return self.handover_problem or (encode or self.state.take_snapshot())()
 
     def _record_step(self, start: StepStart, encode: Callable[[], WorkerState]) -> None:
-        if self.is_sequential:
+        if self.is_sequential and self.recorder.is_enabled:
             is_required = start.is_restore or self._client.is_checkpoint_step(start.step)
             is_required |= start.is_handover
             self.recorder.record_step(start.step, encode, is_required)

@@ -25,8 +25,8 @@ class StepRecorder:
     """Records the multiples of a power of two, so that any set of workers has common steps."""
 
     def __init__(self, submit_record: Callable[[WorkerState | str], None]) -> None:
-        self.problem: str | None = None
-        """Set by the owner if no state of this job can be a record."""
+        self.is_enabled = True
+        """False in a job that never rewinds."""
         self._submit_record = submit_record
         self._costs_s: deque[float] = deque(maxlen=_COST_SAMPLE_COUNT)
         self._step_durations_s: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
@@ -49,8 +49,6 @@ class StepRecorder:
             return
         start_time, byte_count = time.thread_time(), 0
         try:
-            if self.problem:
-                raise RecordError(self.problem)
             state = encode()
             if (byte_count := state.get_byte_count()) > MAX_RECORD_BYTES:
                 raise RecordError(
