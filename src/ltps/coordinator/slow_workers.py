@@ -11,9 +11,9 @@ from ltps.coordinator.member import Member, Spare
 
 _SLOW_RATIO = 1.25
 """Of a slow worker's script time to the median worker's."""
-_MIN_GAIN_RATIO, _MIN_GAIN_S = 1.15, 0.03
+_MIN_GAIN_RATIO, _MIN_GAIN_S = 1.1, 0.03
 """Of a slow worker's script time over the one that is expected of its spare."""
-_MEMORY_STEP_COUNT = 200
+_MEMORY_STEP_COUNT = 500
 """The time constant with which a former worker's excess time is forgotten."""
 _PROBE_TOLERANCE = 1.1
 _BACKOFF_STEP_COUNT = 25

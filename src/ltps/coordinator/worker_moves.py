@@ -103,6 +103,9 @@ class WorkerMover:
                     move.phases[message.phase] = message.step
                     if message.phase == "handed_over" and not self._is_lost(move.successor):
                         self._commit_move(host_move, move, message)
+                    elif message.phase == "started" and move.commit_time is not None:
+                        first_step_s = self._clock.now - move.commit_time
+                        self._policy.record_move(move.source, move.successor, first_step_s)
                     elif message.problem:
                         self._problem = message.problem
 
@@ -257,9 +260,6 @@ class WorkerMover:
             return True
         if self._is_lost(source) or ("handed_over" in phases and self._is_lost(move.successor)):
             generation.move_failure = f"{name} {MOVE_REASON}"
-        elif move.commit_time is not None and phases.get("started") == 0:
-            phases["started"] = host_move.step
-            self._policy.record_move(source, move.successor, self._clock.now - move.commit_time)
         return False
 
     def _remove_process(self, generation: RunningGeneration, member: Member, reason: str) -> None:

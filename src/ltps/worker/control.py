@@ -154,7 +154,7 @@ class WorkerControl(ScriptSession):
         self._send_to_leader(report)
 
     def _get_script_time(self) -> float:
-        return (self.script_times if self.identity else self.probe_times).compute_median()
+        return (self.script_times if self.identity else self.probe_times).compute_mean()
 
     @property
     def is_awaiting_confirmation(self) -> bool:

@@ -7,30 +7,32 @@ from collections import deque
 import numpy as np
 
 PROBE_INTERVAL_S = 1.0
-_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 5, 256
+_MIN_SAMPLE_COUNT, _SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 6, 12, 256
 _WINDOW_S = 2.0
 _PROBE_WIDTH, _PROBE_PRODUCT_COUNT = 256, 40
 """A probe takes about 20 ms, which spans several of a scheduler's time slices."""
 
 
 class DurationWindow:
-    """The durations of the last 5 samples, or of the last 2 s if those are more."""
+    """The last 12 durations, or those of the last 2 s if they are more."""
 
     def __init__(self) -> None:
         self._samples: deque[tuple[float, float]] = deque(maxlen=_MAX_SAMPLE_COUNT)
-        self._is_full = False
+        self._first_time: float | None = None
 
     def add_sample(self, duration_s: float, now: float) -> None:
+        self._first_time = now if self._first_time is None else self._first_time
         samples = self._samples
         samples.append((now, duration_s))
-        while len(samples) > _MIN_SAMPLE_COUNT and now - samples[0][0] > _WINDOW_S:
+        while len(samples) > _SAMPLE_COUNT and now - samples[0][0] > _WINDOW_S:
             samples.popleft()
-            self._is_full = True
-        self._is_full |= len(samples) == _MAX_SAMPLE_COUNT
 
-    def compute_median(self) -> float:
-        """Return 0 until the first sample, which includes a warm-up, has left the window."""
-        return statistics.median(item[1] for item in self._samples) if self._is_full else 0.0
+    def compute_mean(self) -> float:
+        """Omit the longest tenth, such as a warm-up or a validation. Return 0 at first."""
+        samples = self._samples
+        if len(samples) < _MIN_SAMPLE_COUNT or samples[-1][0] - (self._first_time or 0) < _WINDOW_S:
+            return 0.0
+        return statistics.fmean(sorted(item[1] for item in samples)[: -max(len(samples) // 10, 1)])
 
 
 def measure_probe() -> float:
