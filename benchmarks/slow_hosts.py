@@ -49,7 +49,7 @@ def simulate_job(arguments: argparse.Namespace, settings: dict[str, Any]) -> Rec
     )
     scenario = Scenario(
         arguments.seed,
-        create_config(settings | {"sync.step_deadline_ms": None}),
+        create_config({"sync.step_deadline_ms": None} | settings),
         workload,
         hosts_per_site=arguments.hosts_per_site,
         spare_host_count=arguments.spare_host_count,
