@@ -9,14 +9,13 @@ import numpy as np
 from ltps.analysis.pauses import Pauses
 from ltps.analysis.series import StepSeries
 from ltps.analysis.text import format_clock_time, format_seconds
+from ltps.exchange.assignment import MAX_REWIND_STEP_COUNT
 from ltps.logs import control_events
 from ltps.logs.exchange_events import StepClosed
 
 LONG_STEP_FACTOR = 1.5
 MAX_LONG_STEP_COUNT = 1000
 CLOCK_TOLERANCE_S = 0.5
-MAX_RESENT_STEP_COUNT = 32
-"""Beyond it, the time for which a rewind paused training is an estimate."""
 
 
 class Incident(msgspec.Struct):
@@ -60,7 +59,7 @@ class StepHistory(msgspec.Struct):
             span = self.generations[event.generation] = GenerationSpan(event.step, 0, time, time)
         if event.step >= span.stop_step:
             span.stop_step, span.last_time = event.step + 1, time
-            if len(span.first_times) < MAX_RESENT_STEP_COUNT:
+            if len(span.first_times) <= MAX_REWIND_STEP_COUNT:
                 span.first_times[event.step] = time
             self.close_times.add_maximum(event.step, "time", time)
             if event.interval_ms:

@@ -363,7 +363,10 @@ class DeadlineMiss(MissWindow):
         lost_count = sum(evidence.lost_count for evidence in received)
         sent_count = sum(evidence.sent_count for evidence in received)
         total_loss = describe_excess_loss(lost_count, sent_count, "over all links")
-        sent_losses = dict.fromkeys(item for evidence in window for item in evidence.sent_losses)
+        sent_losses = sorted(
+            {item for evidence in window for item in evidence.sent_losses},
+            key=lambda item: (item.steps.start, item.sender, item.site, item.lost_count),
+        )
         sites = {log.node: log.header.site for log in self._history.logs.values()}
         overflows = self._evidence.overflows
         losses = (
@@ -375,7 +378,7 @@ class DeadlineMiss(MissWindow):
             fraction = min(max(item.fraction for item in significant), MAX_LOSS_FRACTION)
             timeout_ms = self._evidence.outages.get_timeout_ms(self._generation)
             yield timeout_ms / (1 - fraction) ** 2, significant[0].description
-        if faults := list(dict.fromkeys(item for step in window for item in step.path_faults)):
+        if faults := sorted({item for step in window for item in step.path_faults}):
             totals_ms: dict[str, float] = defaultdict(float)
             for fault in faults:
                 totals_ms[fault.observer] += fault.duration_ms
