@@ -183,16 +183,11 @@ def test_traffic_within_a_host_is_no_reference_for_the_network(lossy_worker_drop
     assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected
 
 
-FALSE_LINK_FINDING = pytest.mark.xfail(
-    reason="known issue: 4 of 16 seeds name a link", raises=AssertionError, strict=False
-)
-
-
 @pytest.mark.parametrize(
-    ("lossy_worker_drop", "expected"),
-    [pytest.param(0, [], marks=FALSE_LINK_FINDING), (0.15, ["worker:3"])],
+    ("seed", "lossy_worker_drop", "expected"),
+    [*((seed, 0, []) for seed in range(4)), (0, 0.15, ["worker:3"])],
 )
-def test_uniform_loss_names_nobody_after_a_drain(lossy_worker_drop, expected):
+def test_uniform_loss_names_nobody_after_a_drain(seed, lossy_worker_drop, expected):
     """Afterwards, all traffic of workers 2 and 3 crosses the network, and none of the others'."""
     settings = {"cluster.sites": ["a"], "cluster.worker_count": 4, "cluster.server_count": 3}
     config = create_config(settings | {"job.step_count": 150, "transport.mtu": 576})
@@ -205,7 +200,7 @@ def test_uniform_loss_names_nobody_after_a_drain(lossy_worker_drop, expected):
     rules.append(FaultRule(source="worker:3", drop=lossy_worker_drop))
     workload = WorkloadOptions(counter_rows_per_step=24, counter_width=256, compute_s=0.01)
     faults = [Fault("drain", "server:2", delay_s=0.3)]
-    result = run_scenario(Scenario(0, config, workload, rules, faults, hosts_per_site=2))
+    result = run_scenario(Scenario(seed, config, workload, rules, faults, hosts_per_site=2))
     assert result.get_records("shard_activated")
     summary = summarize_records(result.records)
     assert [finding.subject for finding in find_bias(summary, summary.delivery)] == expected

@@ -103,9 +103,7 @@ def detect_bias(
     slow_workers = _find_outliers(series.worker_steps)
     slow_names = {worker.name for worker in slow_workers}
     link_names = series.links.get_names()
-    get_shares = functools.partial(
-        compute_network_shares, node_sites, list_hosts, senders, series.links
-    )
+    get_shares = functools.partial(compute_network_shares, node_sites, list_hosts, senders, series)
     sender_shares = get_shares(series.worker_chunks)
     lossy_workers = _find_loss_outliers(series.worker_chunks, senders, sender_shares)
     links = _find_link_outliers(series.links, link_names, node_sites, get_shares(series.links))

@@ -444,8 +444,14 @@ class JobSummary(LaunchSummary, msgspec.Struct):
             link = format_link(f"site:{site.site}", process.header.node)
             if degraded_link := self.degraded_links.get(link):
                 degraded_link.update_duration(event.generation, process.header.monotonic)
+            is_aggregated = site.site == process.header.site and any(
+                group.sender_role == "server" and group.site == site.site
+                for group in event.messages
+            )
             for series in self._get_delivery_series(process):
                 series.links.add_pair(event.step, link, site.lost, site.transmitted)
+                if is_aggregated:
+                    series.aggregated_chunks.add_pair(event.step, link, 0, site.transmitted)
         if event.hop != "shard":
             return
         shard, missing_count = self._get_shard(event.shard), event.count_missing_chunks()

@@ -32,6 +32,17 @@ class MessageGroup(msgspec.Struct, omit_defaults=True):
     """Of `senders`, in order. Two relays share an index once its worker has changed hosts."""
 
 
+class BucketAbsence(msgspec.Struct):
+    """The workers that one or more buckets of a step lacked of one site."""
+
+    worker_count: int
+    due_worker_count: int
+    sender_count: int
+    """Of `absent_senders`."""
+    bucket_count: int = 1
+    """The buckets that lacked as many."""
+
+
 class SiteCounts(msgspec.Struct):
     """Chunk counts of one source site's messages for the closed step."""
 
@@ -45,12 +56,19 @@ class SiteCounts(msgspec.Struct):
     missing: int
     """`absent` plus the chunks that were not accepted, after repairs."""
     absent_senders: list[str]
+    """Those that any bucket lacked."""
     omitted_worker_fraction: float = 0.0
     """The late workers that were not waited for until the step timer: spent lateness budget."""
     omitted_senders: list[str] = []
     """Those of `absent_senders` that make up that fraction."""
     local: int = 0
     """The part of `expected` that an owner got from the aggregator in its own process."""
+    bucket_absences: list[BucketAbsence] | msgspec.UnsetType = msgspec.UNSET
+    """Set with `absent_senders`, except in releases up to 0.4."""
+    row_absent_senders: list[str] | msgspec.UnsetType = msgspec.UNSET
+    """Those of `absent_senders` that no tile lacked, so that no estimate stands in for them."""
+    carried: int | msgspec.UnsetType = msgspec.UNSET
+    """Only in releases up to 0.4: the part of `expected` that has gradient of earlier steps."""
 
     @property
     def transmitted(self) -> int:
@@ -59,7 +77,7 @@ class SiteCounts(msgspec.Struct):
 
     @property
     def missing_fraction(self) -> float:
-        return self.missing / max(1, self.expected)
+        return min(self.missing / max(1, self.expected - (self.carried or 0)), 1.0)
 
 
 class StepClosed(Event, tag="step_closed"):

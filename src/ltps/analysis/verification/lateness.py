@@ -70,7 +70,12 @@ class LatenessAudit:
             self._balances[key] = min(max(balance - spent, 0) + refill, capacity)
 
     def _count_absences(self, event: StepClosed) -> None:
-        names = [name for site in event.sites for name in site.absent_senders]
+        names = [
+            name
+            for site in event.sites
+            for name in site.absent_senders
+            if name not in (site.row_absent_senders or ())
+        ]
         roles = [name.partition(":")[0] for name in names]
         if roles or event.estimate_ratio:
             if event.generation not in self._absences:

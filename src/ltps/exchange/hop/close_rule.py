@@ -104,7 +104,7 @@ class CloseRule:
                 inbox.quorum_omissions |= late_workers
             for part in status.partials:
                 self._inbox.accept_partial_message(gathering, part)
-            self._log.record_omissions(gathering.step, status)
+            self._log.record_omissions(gathering.step, gathering.bucket, status)
         if gathering.bucket != PRIVATE and not gathering.inbox.open_critical_count:
             self._end_critical_buckets(gathering.inbox, now)
         return None

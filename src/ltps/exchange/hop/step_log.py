@@ -12,6 +12,7 @@ from ltps.exchange.hop.loss_limit import SiteStatus
 from ltps.exchange.hop.roster import Client, list_worker_names
 from ltps.exchange.wire.payloads import FIRST_TILE, SHARED
 from ltps.logs.exchange_events import (
+    BucketAbsence,
     DelayCause,
     DiscardReason,
     GradientDiscarded,
@@ -97,7 +98,7 @@ class StepLog:
             sent_count = max(sum(group.sent_count for group in groups), 1)
             self._context.local_loss_fraction = sum(item.lost_count for item in groups) / sent_count
 
-    def record_omissions(self, step: int, status: SiteStatus) -> None:
+    def record_omissions(self, step: int, bucket: int, status: SiteStatus) -> None:
         record = self._records[step]
         record.missing_fraction = max(record.missing_fraction, status.missing_fraction)
         if status.silent_clients or (status.absent_workers and self._hop != "shard"):
@@ -106,7 +107,19 @@ class StepLog:
             names = [client.peer.name for client in status.silent_clients]
             if self._hop != "shard":
                 names = list_worker_names(status.absent_workers)
+            row_names = set(counts.row_absent_senders or ())
+            if bucket in self._context.topology.tiles:
+                row_names.difference_update(names)
+            else:
+                row_names.update(set(names).difference(counts.absent_senders))
+            counts.row_absent_senders = sorted(row_names) or msgspec.UNSET
             counts.absent_senders = sorted({*counts.absent_senders, *names})
+            sizes = status.absent_workers.bit_count(), status.due_workers.bit_count(), len(names)
+            absences = counts.bucket_absences = counts.bucket_absences or []
+            if absences and msgspec.structs.astuple(absences[-1])[:3] == sizes:
+                absences[-1].bucket_count += 1
+            else:
+                absences.append(BucketAbsence(*sizes))
 
     def record_quorum(self, step: int, site: str, fraction: float, names: list[str]) -> None:
         counts = self._records[step].get_site(site)
