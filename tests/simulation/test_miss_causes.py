@@ -255,3 +255,15 @@ def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay(monkeypatch):
         if record["hop"] == "relay" and record["step"] == 8:
             record["absent_senders"] = ["worker:1", "worker:2"]
     assert_unexplained_miss(8, result.records)
+
+
+@pytest.mark.parametrize("duration_s", [0.6, 2.0])
+def test_uplink_that_is_briefly_too_slow_shows_in_its_queue(duration_s):
+    config = create_config(NO_CHECKPOINTS | {"cluster.sites": ["a"], "job.step_count": 30})
+    rule = FaultRule(source="worker:1", rate_mbit=10, start_s=0.5, duration_s=duration_s)
+    result = run_scenario(Scenario(1, config, WorkloadOptions(weight_row_count=2000), [rule]))
+    assert_cause(result, "datagrams of worker:1 queued for")
+    steps = result.get_records("step_closed", hop="shard")
+    longest = max(steps, key=lambda item: item["interval_ms"] or 0)
+    longest["interval_ms"] += 1500
+    assert_unexplained_miss(longest["step"], result.records)

@@ -278,6 +278,9 @@ class Endpoint:
             for name, counts in site_counts.items() if remote.peer else ():
                 counts[cast(Peer, remote.peer).site] += int(remote.connection[name])
         rtts = (float(remote.connection["min_rtt"]) for remote in remotes)
+        queue_s = max((float(item.connection["max_queue_delay"]) for item in remotes), default=0.0)
+        for remote in remotes:
+            remote.connection["max_queue_delay"] = 0.0
         received_count, overflow_count = self.get_receive_counts()
         return TransportCounters(
             sent_datagram_count=int(core["sent_count"]),
@@ -293,6 +296,7 @@ class Endpoint:
             lost_datagrams_by_site=dict(site_counts["lost_count"]),
             max_rtt_ms=1e3 * max((rtt for rtt in rtts if rtt < math.inf), default=0.0),
             rate_limited_s=max((item.path["limited_s"].item(0) for item in remotes), default=0.0),
+            max_queue_delay_ms=round(1e3 * queue_s, 3),
             recovered_chunk_count=int(core["recovered_count"]),
             forwarded_datagram_count=int(core["forwarded_count"]),
             unknown_source_count=int(core["unknown_count"]) + self._unknown_count,

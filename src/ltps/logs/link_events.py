@@ -31,6 +31,8 @@ class TransportCounters(Event, tag="transport_counters"):
     """The maximum over peers of their minimum network RTT since the previous event."""
     rate_limited_s: float = 0.0
     """Time that step traffic waited for the pacer, to the site for which it is longest."""
+    max_queue_delay_ms: float = 0.0
+    """The longest that a sent datagram waited in the network since the previous event."""
     recovered_chunk_count: int = 0
     """Incoming chunks that were computed from parity."""
     unknown_source_count: int = 0

@@ -15,6 +15,7 @@ MAX_RTT_DEADLINE_FRACTION = 0.125
 """A step that repairs loss on two hops needs about eight round trips."""
 MAX_ROUND_TRIP_COUNT = 16
 """Of a step on a slow path."""
+MAX_QUEUE_DEADLINE_FRACTION = 0.25
 MAX_RATE_LIMITED_FRACTION = 0.8
 """Of the elapsed time."""
 MAX_RATE_LIMITED_DEADLINE_FRACTION = 0.5
@@ -105,4 +106,8 @@ def find_path_fault(
     if limited_s > max(max_limited_s, deadline_ms / 1000):
         text = f"insufficient bandwidth: {log.node} waited {limited_s:.1f} s for a full link"
         return PathFault(log.node, text, duration_ms)
+    # The pacer needs many round trips to follow a link that has become slower.
+    if (queue_ms := counters.max_queue_delay_ms) > MAX_QUEUE_DEADLINE_FRACTION * deadline_ms:
+        text = f"insufficient bandwidth: datagrams of {log.node} queued for {queue_ms:.0f} ms"
+        return PathFault(log.node, text, queue_ms + 1000 * limited_s)
     return None

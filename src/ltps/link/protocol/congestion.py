@@ -173,6 +173,7 @@ def record_delays(
     lowest_base = transit - (network_rtt - connection.min_rtt)
     connection.base_transit = min(max(connection.base_transit, lowest_base), transit)
     connection.queue_delay = transit - connection.base_transit
+    connection.max_queue_delay = max(connection.max_queue_delay, connection.queue_delay)
     _record_noise(path, connection.queue_delay, now - rtt)
     _detect_route_change(connection, path, network_rtt, now)
     if path.min_rtt == 0:

@@ -325,6 +325,8 @@ class Connection(Record):
     base_transit: float = math.inf
     """The one-way delay without queueing, plus the offset between the clocks."""
     queue_delay: float
+    max_queue_delay: float
+    """Since the counters were last collected."""
     plateau_time: float
     plateau_rtt: float = math.inf
     plateau_count: int
