@@ -52,4 +52,7 @@ def test_recomputed_steps_do_not_postpone_the_stall_timeout():
     assert result.outcome.exit_code == ExitCode.STALLED
     assert "rolled back to step 0" in result.outcome.reason
     assert "lost server:1" in result.outcome.reason
+    losses = result.get_records("node_lost", name="server:1")
+    text = f"server:1 was lost {len(losses)} times, most recently: {losses[-1]['reason']}"
+    assert text in result.outcome.reason
     assert result.duration_s < 22

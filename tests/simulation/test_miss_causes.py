@@ -259,7 +259,10 @@ def test_step_waits_at_the_staleness_bound_for_a_worker_of_a_relay(monkeypatch):
 
 @pytest.mark.parametrize("duration_s", [0.6, 2.0])
 def test_uplink_that_is_briefly_too_slow_shows_in_its_queue(duration_s):
-    config = create_config(NO_CHECKPOINTS | {"cluster.sites": ["a"], "job.step_count": 30})
+    config = create_config(
+        NO_CHECKPOINTS
+        | {"cluster.sites": ["a"], "job.step_count": 30, "transport.encoding": "fp32"}
+    )
     rule = FaultRule(source="worker:1", rate_mbit=10, start_s=0.5, duration_s=duration_s)
     result = run_scenario(Scenario(1, config, WorkloadOptions(weight_row_count=2000), [rule]))
     assert_cause(result, "datagrams of worker:1 queued for")

@@ -15,7 +15,15 @@ import msgspec
 
 from ltps.checkpoint.format import CheckpointError, CheckpointId, PartInfo, SlotSelection
 from ltps.checkpoint.store import AtomicWriter, CheckpointStore
-from ltps.link.interfaces import Executor, Message, Network, Peer, PeerId, Priority
+from ltps.link.interfaces import (
+    BLOCKED_PATH_ADVICE,
+    Executor,
+    Message,
+    Network,
+    Peer,
+    PeerId,
+    Priority,
+)
 
 RANGE_SIZE = 256 << 10
 WINDOW_RANGE_COUNT = 16
@@ -218,7 +226,15 @@ class PartExchange:
                 attempt.idle_s += elapsed_s
                 if attempt.idle_s > timeout_s and attempt.request_id in self._attempts:
                     self._expired_ids.add(attempt.request_id)
-                    self._try_next_replica(attempt, f"no data for {timeout_s:g} s")
+                    reason, (host, port) = (
+                        f"no data for {timeout_s:g} s",
+                        attempt.replica.peer.address,
+                    )
+                    if not attempt.received_size:
+                        reason += (
+                            f" from UDP {host}:{port}; if it is running, {BLOCKED_PATH_ADVICE}"
+                        )
+                    self._try_next_replica(attempt, reason)
 
     def handle_message(self, source: PeerId, message: Message) -> None:
         if isinstance(message, PartRangeRequest):

@@ -524,13 +524,18 @@ class JobController:
         timeout_s = self.cluster.config.cluster.stall_timeout_s
         prefix = f"no progress for cluster.stall_timeout_s={timeout_s:g}"
         progress_time = max(self._progress_time, self._scripts.activity_time, self._transfer_time)
+
+        def add_losses(reason: str) -> str:
+            losses = self._membership.describe_repeated_loss(self._clock.now - 2 * timeout_s)
+            return "; ".join(filter(None, [f"{prefix}: {reason}", losses]))
+
         if rollbacks := self.cluster.rollbacks.describe_stall():
-            reason = f"{prefix}: {rollbacks}; the last cause was: {self._recovery_reason}"
+            reason = add_losses(f"{rollbacks}; the last cause was: {self._recovery_reason}")
             self._end_job(Outcome(ExitCode.STALLED, reason))
         elif self._clock.now - progress_time > timeout_s:
             cause, checkpoints = self._diagnose_stall(), self._checkpoints
             can_save = checkpoints and not self._blocker and checkpoints.get_final_step() is None
-            self.request_stop(Outcome(cause.exit_code, f"{prefix}: {cause.reason}"), bool(can_save))
+            self.request_stop(Outcome(cause.exit_code, add_losses(cause.reason)), bool(can_save))
 
     def _check_stop(self, outcome: Outcome, step: int, saved_step: int) -> None:
         generation, request_time = self._generation, self._activity_time

@@ -5,6 +5,7 @@ applies to a process that has exited or been replaced, and to a worker that left
 """
 
 import functools
+from collections import Counter, deque
 
 from ltps.control import messages
 from ltps.control.clock import ActiveClock
@@ -41,6 +42,8 @@ class Membership:
         self.exited_workers: set[PeerId] = set()
         """Those that launchers saw exit before this term."""
         self.eviction_reasons: dict[PeerId, str] = {}
+        self._recent_losses: deque[tuple[float, str, str]] = deque(maxlen=256)
+        """The time, the node's name and the reason."""
         self.indexes = IndexTable(context.config.cluster, indexes)
         self.has_job_started = False
         """Whether any process of this launch has taken part in a generation."""
@@ -467,6 +470,16 @@ class Membership:
         event = NodeLost(member.peer.name, reason, inactive_ms, member.is_responsive)
         if self.is_index_holder(member):
             self._context.events.emit(event)
+            self._recent_losses.append((self._clock.now, event.name, reason))
+
+    def describe_repeated_loss(self, start_time: float) -> str | None:
+        """Name the node that was lost most often since `start_time`, if more than once."""
+        losses = {name: reason for time, name, reason in self._recent_losses if time >= start_time}
+        counts = Counter(name for time, name, _ in self._recent_losses if time >= start_time)
+        for name, count in counts.most_common(1):
+            if count > 1:
+                return f"{name} was lost {count} times, most recently: {losses[name]}"
+        return None
 
     def _log_join(self, member: Member) -> None:
         peer = member.peer

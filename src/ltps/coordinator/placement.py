@@ -11,6 +11,7 @@ from ltps.coordinator.errors import format_names
 from ltps.coordinator.member import Member
 from ltps.coordinator.membership import Membership
 from ltps.coordinator.replicas import REPLICA_COUNT, Stores, get_host_ids
+from ltps.link.interfaces import BLOCKED_PATH_ADVICE
 from ltps.tensors.layout import Layout
 
 
@@ -111,10 +112,8 @@ class Connectivity:
         for source, server in self._failed_paths:
             if source.heartbeat and not source.heartbeat.has_reached_all_servers:
                 host, port = server.peer.address
-                return (
-                    f"{source.peer.address[0]} gets no answer from UDP {host}:{port}: check for "
-                    "NAT, and that the firewalls admit the --port-range of every host"
-                )
+                path = f"{source.peer.address[0]} gets no answer from UDP {host}:{port}"
+                return f"{path}: {BLOCKED_PATH_ADVICE}"
         return None
 
 

@@ -38,6 +38,7 @@ from ltps.coordinator.rewind import RewindPlanner, RewindRequest
 from ltps.coordinator.warm_start import WarmStartSelection
 from ltps.exchange.assignment import ExitCode
 from ltps.exchange.routing import Routing
+from ltps.link.interfaces import BLOCKED_PATH_ADVICE
 from ltps.link.protocol.wire import PACKET_OVERHEAD
 from ltps.logs.control_events import GenerationStarted
 from ltps.logs.table_events import ModelNotice
@@ -103,7 +104,11 @@ class RecoveryAttempt:
 
     def describe_wait(self) -> str:
         if self._restoring:
-            return f"{format_names(member.peer.name for member in self._restoring)} did not restore"
+            names = format_names(member.peer.name for member in self._restoring)
+            membership = self._cluster.membership
+            hosts = {member.peer.address[0] for member in membership.members.values()}
+            is_untested = len(hosts) > 1 and not membership.has_job_started
+            return f"{names} did not restore" + f"; {BLOCKED_PATH_ADVICE}" * is_untested
         return self.warm_start.describe_wait() or (
             f"no majority of the checkpoint stores recorded generation {self._record.generation}"
             + self._catalog.describe_store_errors()

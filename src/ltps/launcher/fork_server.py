@@ -83,11 +83,14 @@ class ForkServer:
         self._send_request(name)
 
     def _send_request(self, request: _Request) -> None:
-        with contextlib.suppress(ConnectionError):  # Reported through `is_alive`.
+        with contextlib.suppress(ConnectionError):  # Reported through `get_return_code`.
             self._socket.send(msgspec.msgpack.encode(request))
 
-    def is_alive(self) -> bool:
-        return os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+    def get_return_code(self) -> int | None:
+        """Return None while the template runs, and a negated signal number as `Popen` does."""
+        if (result := os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)) is None:
+            return None
+        return result.si_status if result.si_code == os.CLD_EXITED else -result.si_status
 
     def close(self) -> None:
         """Kill all processes and wait until they have exited."""

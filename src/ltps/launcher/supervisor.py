@@ -96,9 +96,13 @@ class Process:
             return self.kill_reason
         if self.was_stopped:
             return "its host has left the job"
-        if self.return_code >= 0:
-            return f"exited with code {self.return_code}"
-        return f"ended by signal {-self.return_code} ({signal.strsignal(-self.return_code)})"
+        return _describe_return_code(self.return_code)
+
+
+def _describe_return_code(return_code: int) -> str:
+    if return_code >= 0:
+        return f"exited with code {return_code}"
+    return f"ended by signal {-return_code} ({signal.strsignal(-return_code)})"
 
 
 class Supervisor:
@@ -170,8 +174,10 @@ class Supervisor:
 
     def wait_for_exits(self, timeout_s: float) -> list[Process]:
         """Start due restarts, wait up to `timeout_s` for reports, and return exited processes."""
-        if not all(fork_server.is_alive() for fork_server in self._fork_servers.values()):
-            raise ChildProcessError("a fork server exited, which ended its processes")
+        for fork_server in self._fork_servers.values():
+            if (return_code := fork_server.get_return_code()) is not None:
+                cause = _describe_return_code(return_code)
+                raise ChildProcessError(f"a fork server exited, which ended its processes: {cause}")
         self._scheduled.sort(key=lambda process: process.start_time)
         for process in list(filter(self._is_due, self._scheduled)):
             self._scheduled.remove(process)

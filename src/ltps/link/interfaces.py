@@ -22,6 +22,9 @@ PeerId = bytes
 """An incarnation: 128 random bits that identify one process for its lifetime."""
 
 
+BLOCKED_PATH_ADVICE = "check for NAT, and that the firewalls admit the --port-range of every host"
+
+
 class Peer(msgspec.Struct, frozen=True, array_like=True):
     peer_id: PeerId
     address: Address
