@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from ltps.launcher.addresses import LOOPBACK_HOST
-from tests.support.jobs import TIMEOUT_S
+from tests.support.jobs import TIMEOUT_S, run_ltps
 from tests.support.ports import find_free_tcp_port
 from tests.training.settings import EXACT_MODE
 
@@ -35,6 +35,12 @@ def test_example_learns_and_selects_a_checkpoint(jobs, monkeypatch, script, name
     best = json.loads((job.output_directory / "best" / "metrics.json").read_text())
     assert best["metrics"][name] == (max if low else min)(values)
     assert not job.read_events("model_notice", is_warning=True)
+
+
+def test_doctor_runs_a_script_with_collective_operations(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    job_file = EXAMPLES_DIRECTORY / "lightning_ranker" / "job.toml"
+    assert "sync.step_deadline_ms" in run_ltps("doctor", job_file, expected_exit_code=None).stdout
 
 
 def read_last_loss(output):

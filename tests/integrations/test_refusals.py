@@ -19,14 +19,15 @@ def record_error(function, *arguments, **options):
 """
 
 LIGHTNING_SCRIPT = """
-import lightning
+import lightning, ltps
 from ltps.torch.integrations.lightning import LtpsStrategy
 
 class Module(lightning.LightningModule):
     def __init__(self):
         super().__init__()
         self.automatic_optimization = False
-        self.items, self.head = torch.nn.Embedding(4, 2, sparse=True), torch.nn.Linear(2, 1)
+        self.items = torch.nn.Embedding(4, 2, sparse=True, device="meta")
+        self.head = torch.nn.Linear(2, 1)
 
     def training_step(self, batch):
         first, second = self.optimizers()
@@ -38,11 +39,12 @@ class Module(lightning.LightningModule):
         second.step()
 
     def configure_optimizers(self):
-        return [torch.optim.SGD(item.parameters(), 0.1) for item in (self.items, self.head)]
+        return [torch.optim.Adagrad(item.parameters()) for item in (self.items, self.head)]
 
 def fit(checkpoint_path=None, **options):
     options = {"enable_checkpointing": False, "logger": False, "max_epochs": 1} | options
-    trainer = lightning.Trainer(strategy=LtpsStrategy(), **options)
+    strategy = LtpsStrategy({"items.weight": ltps.torch.normal_initializer(0.1)})
+    trainer = lightning.Trainer(strategy=strategy, **options)
     trainer.fit(Module(), torch.utils.data.DataLoader(range(2)), ckpt_path=checkpoint_path)
     return trainer
 

@@ -400,7 +400,8 @@ class WorkerClient:
         gets any other result before the node can answer a later announcement of a checkpoint.
         """
         if self._control is None:
-            return values if arrays is None else arrays
+            record_result(result := values if arrays is None else arrays)
+            return result
         self._control.script_phase = phase
 
         def finish_call(set_result: Callable[[Any], None], result: Any) -> None:

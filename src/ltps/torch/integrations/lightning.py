@@ -45,6 +45,7 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
 
     strategy_name = "ltps"
     is_distributed = True
+    model: Any
     root_device = torch.device("cpu")
 
     def __init__(
@@ -98,7 +99,10 @@ class LtpsStrategy(pl.strategies.ParallelStrategy):
         if trainer.state.fn != "fit":
             return super().setup(trainer)
         self._check_trainer(trainer)
-        super().setup(trainer)
+        # The inherited method would also move Adagrad's state, which may be on the meta device.
+        self.model = self.precision_plugin.convert_module(self.model)
+        self.setup_optimizers(trainer)
+        self.setup_precision_plugin()
         loop = trainer.fit_loop.epoch_loop
         saved_objects = [config.scheduler for config in self.lr_scheduler_configs]
         saved_objects.insert(0, _LoggedValues(loop._results, self))
