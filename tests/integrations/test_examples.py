@@ -2,15 +2,13 @@
 
 import json
 import re
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from ltps.launcher.addresses import LOOPBACK_HOST
-from tests.support.jobs import TIMEOUT_S, run_ltps
-from tests.support.ports import find_free_tcp_port
+from tests.integrations.torchrun import run_two_ranks
+from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -49,12 +47,10 @@ def read_last_loss(output):
 
 def test_torchrec_port_matches_distributed_model_parallel(jobs, monkeypatch):
     directory = EXAMPLES_DIRECTORY / "torchrec_dlrm"
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
-    command += [f"--master-addr={LOOPBACK_HOST}", f"--master-port={find_free_tcp_port()}"]
-    output = subprocess.check_output(
-        [*command, directory / "train_dmp.py"], text=True, timeout=TIMEOUT_S
-    )
+    monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
+    # The teardown of DistributedDataParallel can deadlock; see serialized_ddp.py.
+    source = "import os, sys, train_dmp; sys.stdout.flush(); os._exit(0)"
+    output = run_two_ranks("--no-python", sys.executable, "-c", source)
     job = jobs.run_job(directory / "job.toml", overrides=EXACT_MODE)
     assert read_last_loss(job.read_output()) == pytest.approx(read_last_loss(output), abs=1e-4)
     assert read_last_loss(output) < 0.1  # Chance is 0.69.

@@ -4,8 +4,6 @@ import contextlib
 import json
 import os
 import signal
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -14,20 +12,12 @@ from safetensors.torch import load_file
 from torch.utils._pytree import tree_flatten
 
 from ltps.exchange.assignment import ExitCode
-from ltps.launcher.addresses import LOOPBACK_HOST
-from tests.support.jobs import TIMEOUT_S, wait_until
-from tests.support.ports import find_free_tcp_port
+from tests.integrations.torchrun import run_two_ranks
+from tests.support.jobs import wait_until
 from tests.training.settings import EXACT_MODE
 
 SCRIPTS_DIRECTORY = Path(__file__).parent / "scripts"
 EXPECTED_NOTICES = ("all checkpoint replicas are on one host", "every restore reads")
-
-
-def run_reference(script, directory, options):
-    directory.mkdir()
-    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
-    command += [f"--master-addr={LOOPBACK_HOST}", f"--master-port={find_free_tcp_port()}"]
-    subprocess.run([*command, script, directory, *options], check=True, timeout=TIMEOUT_S)
 
 
 @contextlib.contextmanager
@@ -66,12 +56,12 @@ def assert_results_equal(directory, expected_directory):
         ("accelerate", 7, 16),
     ],
 )
-def test_job_equals_ddp_after_a_stop_and_a_kill(jobs, monkeypatch, case, stop_step, kill_step):
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+def test_job_equals_ddp_after_a_stop_and_a_kill(jobs, case, stop_step, kill_step):
     name, *options = case.split()
     script = SCRIPTS_DIRECTORY / f"train_{name}.py"
     directory, expected_directory = jobs.directory, jobs.directory / "reference"
-    run_reference(script, expected_directory, options)
+    expected_directory.mkdir()
+    run_two_ranks(script, expected_directory, *options)
     settings = EXACT_MODE | {"job.arguments": [directory, *options], "checkpoint.interval_s": 0.1}
     job_file = jobs.write_job(script, settings)
 

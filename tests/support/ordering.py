@@ -4,7 +4,15 @@ import zlib
 
 import pytest
 
-LONG_TEST_DIRECTORIES = {"analysis", "known_issues", "promises", "quality", "recovery", "tables"}
+LONG_TEST_DIRECTORIES = {
+    "analysis",
+    "integrations",
+    "known_issues",
+    "promises",
+    "quality",
+    "recovery",
+    "tables",
+}
 """Those with tests that take a minute."""
 
 

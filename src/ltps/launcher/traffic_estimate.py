@@ -101,6 +101,9 @@ class _DryRunClient(WorkerClient):
     def restrict_data_scope(self, data_scope: DataScope) -> None:
         pass
 
+    def get_restored_states(self) -> dict[int, WorkerState]:
+        return {}
+
     def get_dense(self) -> Values:
         return self._dense
 
