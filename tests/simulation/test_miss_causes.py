@@ -270,3 +270,19 @@ def test_uplink_that_is_briefly_too_slow_shows_in_its_queue(duration_s):
     longest = max(steps, key=lambda item: item["interval_ms"] or 0)
     longest["interval_ms"] += 1500
     assert_unexplained_miss(longest["step"], result.records)
+
+
+def test_first_step_waits_for_a_worker_without_data_that_has_no_leader():
+    settings = {"cluster.sites": ["a"], "cluster.worker_count": 4, "cluster.shard_count": 2}
+    settings |= {"job.step_count": 20, "checkpoint.interval_s": 0.3, "checkpoint.rewind": False}
+    config = create_config(settings | {"transport.reroute": False})
+    faults = [
+        Fault("kill", "server:1", 0.1, 0.7),
+        Fault("partition", "worker:3", 0.5, trigger_event="shard_restored"),
+    ]
+    workload = WorkloadOptions(stop_steps=(20, 20, 20, 2))
+    result = run_scenario(Scenario(1, config, workload, faults=faults, hosts_per_site=4))
+    assert_cause(result, "or for a leader")
+    step = result.get_records("generation_started")[-1]["first_step"] + 1
+    result.get_records("leader_regained", node="worker:3")[-1]["monotonic"] -= 60
+    assert_unexplained_miss(step, result.records)

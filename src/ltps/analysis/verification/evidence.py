@@ -314,8 +314,11 @@ class EvidenceCollector:
             self._add_counters(log, event)
         elif isinstance(event, ReadersChanged):
             self.generations[event.generation].add_readers(log, event)
-        elif isinstance(event, DataEnded) and event.script_ms:
-            self._add_final_script(log, event)
+        elif isinstance(event, DataEnded):
+            if event.generation not in log.generations:
+                self._outages.add_empty_start(log, event.generation, event.step)
+            if event.script_ms:
+                self._add_final_script(log, event)
         elif isinstance(event, ReadersAwaited):
             self._worker_waits[log, event.generation].append(event)
         elif isinstance(event, StepDelayed):

@@ -20,6 +20,8 @@ DETECTION_TIMEOUT_COUNT = 3.5
 NEW_CONTACT_TIMEOUT_COUNT = 1.5
 """In failure timeouts: a leader evicts only after a whole one in contact with the stores."""
 MAX_RECENT_EVENT_COUNT = 16
+MAX_ASSIGNMENT_DELAY_S = 1.0
+"""From the end of a leader's absence to the start of the generation that it had delayed."""
 MIN_LEADER_PAUSE_MS = 100
 """Bounds the memory for a coordinator that is often short of CPU time."""
 OutageEvent = (
@@ -65,6 +67,14 @@ class OutageEvidence:
         """By generation and open step: each observer and its event."""
         self._recent_events: dict[ProcessLog, deque[Outage | LeaderRegained]] = {}
         """Those since the log's last step, in case its next step is its first in a generation."""
+        self._last_absences: dict[ProcessLog, tuple[float, LeaderRegained]] = {}
+        """With the time of their end."""
+
+    def add_empty_start(self, log: ProcessLog, generation: int, step: int) -> None:
+        """Steps have waited for a worker without data, while it had no leader to assign it."""
+        end_time, event = self._last_absences.pop(log, (-math.inf, None))
+        if event and log.header.monotonic - end_time < MAX_ASSIGNMENT_DELAY_S:
+            self._leader_absences.setdefault((generation, step), []).append((log, event))
 
     def pop_recent_outages(
         self, log: ProcessLog, generation: int, step: int, is_first: bool
@@ -113,6 +123,7 @@ class OutageEvidence:
                 outage.duration_ms = event.duration_ms
         else:
             self._add_recent_event(log, event)
+            self._last_absences[log] = log.header.monotonic, event
             if log.version:
                 key = log.version[0], log.version[1] + 1
                 self._leader_absences.setdefault(key, []).append((log, event))
