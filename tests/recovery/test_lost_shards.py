@@ -3,7 +3,9 @@
 import pytest
 
 from ltps.exchange.owner.savepoints import Savepoints
+from ltps.server import standby
 from ltps.simulation import Fault, Simulation
+from ltps.tensors import memory_limit
 from tests.homes.test_simulated_moves import LATE_SETTINGS, create_scenario
 from tests.recovery.test_rewinds import inject_fault, list_recoveries
 
@@ -97,3 +99,19 @@ def test_job_without_standby_copies_rolls_back_and_says_why():
     assert not result.violations and not result.get_records("standby_copy_changed")
     [started] = list_recoveries(result)
     assert started["rollback_cause"] == "no server has a recent version of shard 1"
+
+
+def test_servers_free_their_copies_and_undo_logs_when_memory_runs_short(monkeypatch):
+    simulation = create_simulation()
+    simulation.run_until_version(10)
+    monkeypatch.setattr(standby, "NEGLIGIBLE_BYTES", 0)
+    monkeypatch.setattr(memory_limit, "read_memory_limit", lambda: (9 << 30, 100 << 30))
+    simulation.run_until_version(30)
+    for slot in simulation.cluster.select_slots("server"):
+        [state] = slot.process.node.data_plane.states.values()
+        assert min(state.undo_log.get_annotations(), default=30) > 20
+        assert not slot.process.node._standbys.list_copies()
+    result = simulation.run()
+
+    assert not result.violations and not list_recoveries(result)
+    assert [item["step"] for item in result.get_records("standby_copy_changed")][3:] == [None] * 3

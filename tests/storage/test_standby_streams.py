@@ -169,7 +169,8 @@ def test_shard_that_cannot_undo_an_interval_sends_no_rounds(monkeypatch):
 def test_server_without_memory_refuses_the_copy_until_it_has_some(monkeypatch):
     pair = ServerPair(create_states(1))
     with monkeypatch.context() as patch:
-        patch.setattr(memory_limit, "read_memory_limit", lambda: (2 << 30, 10 << 30))
+        patch.setattr(standby, "NEGLIGIBLE_BYTES", 0)
+        patch.setattr(memory_limit, "read_memory_limit", lambda: (1 << 30, 10 << 30))
         pair.run_steps(range(5))
     assert not pair.list_versions()
     pair.clock.now += 1

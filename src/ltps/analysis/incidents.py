@@ -201,6 +201,8 @@ def describe_incident(event: object, node: str) -> str | None:
             return f"placement {event.epoch} took effect without a rollback: {event.reason}"
         case control_events.HandoverCancelled():
             return f"the handover of shard {event.shard} was cancelled: {event.reason}"
+        case control_events.StandbyCopyChanged(step=None):
+            return f"{node} lacks the memory for the standby copy of shard {event.shard}"
         case control_events.DrainStarted():
             return f"draining {event.name}"
         case control_events.ServerDrained():

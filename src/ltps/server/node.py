@@ -33,13 +33,13 @@ from ltps.link.interfaces import (
     Priority,
 )
 from ltps.logs.control_events import ShardRewound
+from ltps.server import standby
 from ltps.server.checkpointing import PartCreator, WorkerStateTable
 from ltps.server.handover import HandoverService
 from ltps.server.optimizer_snapshots import OptimizerSnapshotService
 from ltps.server.restore import ShardRestore
 from ltps.server.rewind import RewindError, RewindSource
 from ltps.server.shard_copy import ShardHost
-from ltps.server.standby import StandbyReceiver, StandbySender
 from ltps.server.store_service import StoreService
 from ltps.tensors.layout import Layout
 from ltps.tensors.memory_limit import has_free_memory
@@ -48,8 +48,6 @@ _DOWNLOAD_TIMEOUT_COUNT = 5
 _REPORT_TIMEOUT_COUNT = 0.1
 """A registration waits this long for a busy disk. A new leader waits for one failure timeout."""
 _GARBAGE_COLLECTION_THRESHOLD_BYTES = 64 << 20
-_NEGLIGIBLE_BYTES, _MIN_FREE_MEMORY_FRACTION = 16 << 20, 0.1
-"""With less, a server frees what it keeps for a rewind, before its tables stop growing at 5%."""
 
 _GenerationMessage = DataPlaneMessage | StepRecorded | messages.WorkerStatesRequest
 """These can precede the assignment of their generation."""
@@ -84,8 +82,8 @@ class ServerNode(SessionNode):
         self._early_messages: list[tuple[PeerId, Message]] = []
         self._source = RewindSource()
         self._layout: Layout | None = None
-        self._standby_sender = StandbySender(context, self._clock)
-        self._standbys = StandbyReceiver(context, self._clock)
+        self._standby_sender = standby.StandbySender(context, self._clock)
+        self._standbys = standby.StandbyReceiver(context, self._clock)
         self._deliveries: dict[PeerId, Delivery] = {}
         self._pending_registration: tuple[float, _StatusSender] | None = None
         """Since when it waits for the stores' reports, and what sends it."""
@@ -166,7 +164,9 @@ class ServerNode(SessionNode):
     def _limit_rewind_memory(self) -> None:
         logs = [state.undo_log for state in self._source.states.values()]
         size = sum(log.size for log in logs) + self._standbys.get_size()
-        if size > _NEGLIGIBLE_BYTES and not has_free_memory(_MIN_FREE_MEMORY_FRACTION):
+        if size > standby.NEGLIGIBLE_BYTES and not has_free_memory(
+            standby.MIN_FREE_MEMORY_FRACTION
+        ):
             self._standbys.drop_copies()
             for log in logs:
                 log.clear()
