@@ -14,7 +14,7 @@ from torch.testing import assert_close
 from ltps.checkpoint.export import find_newest_checkpoint
 from ltps.exchange.assignment import ExitCode
 from tests.support.jobs import run_ltps
-from tests.support.scripts import continue_script, wait_for_script, write_job
+from tests.support.scripts import wait_while_running, write_job
 from tests.training.scripts import optimizer_cases as cases
 from tests.training.settings import EXACT_MODE
 
@@ -63,26 +63,46 @@ def test_resume_with_other_worker_counts_and_warm_start(jobs):
     assert_matches(jobs, job, train_reference(13, 5))
 
 
-@pytest.mark.parametrize("fault", ["worker:0", "server:0", "SIGTERM"])
-def test_failure(jobs, fault):
-    settings = {**EXACT_MODE, **get_arguments(jobs, pause_step=14), "job.step_count": 18}
-    settings |= {"checkpoint.interval_s": 0.5, "cluster.shard_count": 3}
+def wait_for_pause(jobs, job, step, worker_count=2):
+    wait_while_running(job, lambda: len(list(jobs.directory.glob(f"{step}-*"))) == worker_count)
+
+
+def kill_at_step(jobs, job, step, node, worker_count=2):
+    """Return the event of the generation that follows."""
+    wait_for_pause(jobs, job, step, worker_count)
+    generation = job.read_events("generation_started")[-1]["generation"]
+    job.signal_node(node)
+    event = job.wait_for_event("generation_started", lambda item: item["generation"] > generation)
+    (jobs.directory / f"continue-{step}").touch()
+    return event
+
+
+def test_stop_signal_and_rollback(jobs):
+    settings = {**EXACT_MODE, **get_arguments(jobs, pause_steps=[5, 11]), "job.step_count": 15}
     job = jobs.start_job(job_file := jobs.write_job(cases.PATH, settings))
-    wait_for_script(jobs, job)
-    if fault == "SIGTERM":
-        job.process.terminate()
-        job.wait_for_exit(ExitCode.TERMINATED)
-        continue_script(jobs)
-        job = jobs.start_job(job_file, "--resume")
-    else:
-        job.wait_for_event("checkpoint_saved", lambda event: event["step"] > 0)
-        job.signal_node(fault)
-        job.wait_for_event("generation_started", lambda event: event["generation"] > 1)
-        continue_script(jobs)
+    wait_for_pause(jobs, job, 5)
+    job.process.terminate()  # The scripts are busy, so their nodes take the snapshot.
+    job.wait_for_exit(ExitCode.TERMINATED)
+    (jobs.directory / "continue-5").touch()
+    job = jobs.start_job(job_file, "--resume", overrides={"checkpoint.interval_s": 1000})
+    event = kill_at_step(jobs, job, 11, "worker:0")
+    assert event["first_step"] == 5 and not event.get("is_rewind")
     job.wait_for_exit()
-    first_step = job.read_events("generation_started")[-1]["first_step"]
-    assert first_step == 14 if fault == "SIGTERM" else first_step > 0
-    assert_matches(jobs, job, train_reference(18))
+    assert_matches(jobs, job, train_reference(15))
+    job.verify_logs()
+
+
+def test_successors_copy_the_state_of_a_live_worker(jobs):
+    faults = {5: "worker:0", 9: "server:0", 13: "worker:1"}
+    settings = {**EXACT_MODE, **get_arguments(jobs, pause_steps=[*faults], has_records=True)}
+    settings |= {"job.step_count": 17, "cluster.worker_count": 3, "checkpoint.interval_s": 1000}
+    job = jobs.start_job(jobs.write_job(cases.PATH, settings))
+    events = [kill_at_step(jobs, job, step, node, worker_count=3) for step, node in faults.items()]
+    job.wait_for_exit()
+    assert job.read_events("generation_started")[1:] == events
+    assert [event.get("rollback_cause") for event in events] == [None] * 3
+    assert [events[0]["first_step"], events[2]["first_step"]] == [5, 13]
+    assert_matches(jobs, job, train_reference(17), worker_count=3)
     job.verify_logs()
 
 

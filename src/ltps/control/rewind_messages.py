@@ -55,6 +55,8 @@ class GradientsOffered(Message, frozen=True):
     """Why the script makes no records."""
     gap_reason: str = ""
     """Why it offers no other steps, as the rest of a sentence after the worker's name."""
+    optimizer_version: int = 0
+    """Of the optimizers that it runs, whose earlier state it cannot give to a successor."""
 
     def covers_step(self, step: int) -> bool:
         return self.first_step <= step and (self.last_step is None or step <= self.last_step)

@@ -151,6 +151,10 @@ class RewindPlanner:
         for index in keepers:
             obstacle = f"no server has a recent record of worker:{index}"
             steps.restrict(keepers[index].__contains__, obstacle + f": {problem}" * bool(problem))
+        if computing and self._cluster.model and self._cluster.model.has_worker_optimizers:
+            version = max((item.optimizer_version for item in survivors.values()), default=math.inf)
+            obstacle = "no worker has the optimizers' state of a recorded step"
+            steps.restrict(float(version).__le__, obstacle)
         if absent and not self._may_omit_workers(absent, request):
             return None
         step = max(steps.steps)

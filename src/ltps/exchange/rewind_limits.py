@@ -20,8 +20,6 @@ def find_rewind_obstacle(config: JobConfig, model: ModelSpec) -> str | None:
     """Return why the job never rewinds."""
     if not config.checkpoint.rewind:
         return "checkpoint.rewind is false"
-    if model.has_worker_optimizers:
-        return "the workers run an optimizer"
     if count_dense_bytes(model) > STEP_BYTE_LIMIT:
         return f"the dense gradient exceeds {STEP_BYTE_LIMIT >> 20} MiB"
     return None

@@ -433,7 +433,7 @@ class ServerNode(SessionNode):
             bool(restore.layout.worker_rows),
         )
         self._snapshot_service = OptimizerSnapshotService(
-            self._context, self._part_creator.worker_states
+            self._context, self._part_creator.worker_states, assignment
         )
         self._handovers = HandoverService(
             ShardHost(

@@ -1,11 +1,15 @@
-"""Hands workers the snapshots of their optimizers: for a restore, after drift, and at the end."""
+"""Hands workers the snapshots of their optimizers.
 
-from collections import deque
+A restore and the job's end get that of a checkpoint. A successor in a rewind, and a worker whose
+weights have drifted, get that of a live worker, which uploads it once for all of them.
+"""
+
+from collections import defaultdict, deque
 
 import msgspec
 
 from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
-from ltps.exchange.assignment import OptimizerSnapshot
+from ltps.exchange.assignment import Assignment
 from ltps.link.interfaces import Message, NodeContext, Peer, PeerId, Priority
 from ltps.server.checkpointing import WorkerStateTable
 
@@ -14,39 +18,40 @@ MAX_UNSENT_BYTES = 256 << 20
 
 
 class OptimizerSnapshotService:
-    """Serves one generation."""
+    """Serves the generation of `assignment`."""
 
-    def __init__(self, context: NodeContext, table: WorkerStateTable) -> None:
+    def __init__(
+        self, context: NodeContext, table: WorkerStateTable, assignment: Assignment
+    ) -> None:
         self._context = context
         self._table = table
+        self._restored_step = None if assignment.rewind else assignment.first_step
         self._requests: dict[PeerId, OptimizerSnapshotRequested] = {}
         self._replies: deque[tuple[Peer, Message]] = deque()
-        self._forwarded_request: OptimizerSnapshotRequested | None = None
+        self._asked_ids: dict[int, set[PeerId]] = defaultdict(set)
+        """By version."""
+        self._awaited_ids: dict[int, PeerId] = {}
 
     def handle_message(
         self, source: PeerId, message: OptimizerSnapshotRequested | OptimizerSnapshotProvided
     ) -> None:
         if isinstance(message, OptimizerSnapshotRequested):
             self._requests[source] = message
-        elif message.snapshot:
+            return
+        self._awaited_ids.pop(message.request.version, None)
+        if message.snapshot:
             self._table.add_snapshot(message.snapshot)
+            self._asked_ids.pop(message.request.version, None)
 
     def queue_reply(self, worker: Peer, reply: Message) -> None:
-        """Send a message whose size all workers' replies have."""
+        """Send a large message, of which every worker may need one."""
         self._replies.append((worker, reply))
 
     def send_replies(self, workers: dict[PeerId, Peer], has_first_shard: bool) -> None:
         for source, request in list(self._requests.items()) if has_first_shard else ():
-            snapshot = self._table.select_snapshot(request.version)
-            is_current = snapshot is not None and snapshot.version == request.version
-            if source not in workers:
-                del self._requests[source]
-            elif request.source_index is not None and not is_current:
-                self._forward_request(request, workers)
-            else:
-                del self._requests[source]
-                reply = OptimizerSnapshotProvided(request, _select_content(request, snapshot))
+            if source in workers and (reply := self._find_reply(request, workers)):
                 self.queue_reply(workers[source], reply)
+                del self._requests[source]
         network, flows = self._context.network, self._context.flows
         while self._replies and not (flows and flows.count_unsent_bytes() > MAX_UNSENT_BYTES):
             worker, message = self._replies.popleft()
@@ -54,20 +59,28 @@ class OptimizerSnapshotService:
                 network.add_peer(worker)
                 network.send_message(worker.peer_id, message, Priority.BULK)
 
-    def _forward_request(
+    def _find_reply(
         self, request: OptimizerSnapshotRequested, workers: dict[PeerId, Peer]
-    ) -> None:
-        for worker in workers.values() if request != self._forwarded_request else ():
-            if worker.index == request.source_index:
-                self._forwarded_request = request
-                self._context.network.add_peer(worker)
-                self._context.network.send_message(worker.peer_id, request)
-
-
-def _select_content(
-    request: OptimizerSnapshotRequested, snapshot: OptimizerSnapshot | None
-) -> OptimizerSnapshot | None:
-    if snapshot is None or request.final_checksum is None:
-        return snapshot
-    is_equal = snapshot.checksum == request.final_checksum
-    return None if is_equal else msgspec.structs.replace(snapshot, state=b"")
+    ) -> OptimizerSnapshotProvided | None:
+        """Return None while a worker is being asked."""
+        snapshot = self._table.select_snapshot(version := request.version)
+        if snapshot and request.final_checksum is not None:
+            is_equal = snapshot.checksum == request.final_checksum
+            snapshot = None if is_equal else msgspec.structs.replace(snapshot, state=b"")
+        # The last steps before a checkpoint may have had no gradient, and so no snapshot.
+        is_saved = request.final_checksum is not None or version == self._restored_step
+        if is_saved or (snapshot and snapshot.version == version):
+            return OptimizerSnapshotProvided(request, snapshot)
+        if self._awaited_ids.get(version) in workers:
+            return None
+        if not (others := workers.keys() - self._asked_ids[version] - self._requests.keys()):
+            return OptimizerSnapshotProvided(request, None, is_available=False)
+        worker = min(
+            map(workers.__getitem__, others),
+            key=lambda item: (item.index != request.source_index, item.index),
+        )
+        self._asked_ids[version].add(worker.peer_id)
+        self._awaited_ids[version] = worker.peer_id
+        self._context.network.add_peer(worker)
+        self._context.network.send_message(worker.peer_id, request)
+        return None

@@ -295,7 +295,9 @@ class WorkerControl(ScriptSession):
                 self._send_persistent(messages.EndAcknowledged())
                 self._set_outcome(outcome)
         if self.assignment:
-            self.optimizer_snapshots.send_pending(self.assignment)
+            self.optimizer_snapshots.send_pending(
+                self.assignment, self.script_generation, self._has_finished
+            )
         return timer
 
     def _submit_offered_state(self, step: int) -> None:
@@ -486,6 +488,7 @@ class WorkerControl(ScriptSession):
             self.first_repeatable_step,
             self.records.problem,
             reason,
+            self.optimizer_snapshots.get_version(),
         )
 
     def _follow_rewind(self, assignment: Assignment) -> bool:
@@ -560,7 +563,7 @@ class WorkerControl(ScriptSession):
     def _send_state(self, state: WorkerState, is_final: bool) -> None:
         if self.assignment is None or self.identity is None:
             raise RuntimeError("a worker state was submitted before the first assignment")
-        state = self.optimizer_snapshots.attach_snapshot(self._generation, state)
+        state = self.optimizer_snapshots.attach_snapshot(self.script_generation, state)
         if self.identity.index:
             state = msgspec.structs.replace(state, shared_state=b"")
         if self._is_unconfirmed():

@@ -99,6 +99,7 @@ class WorkerNode:
         )
         self._caller_generation: int | None = None
         """The generation of the caller's last step; what it computes for another is dropped."""
+        self._dense_version: tuple[int, int, StepSummary | None] | None = None
         self._restored_step = 0
         self._captured_checkpoint: tuple[int, int] | None = None
         self._operation: Callable[[float], float | None] | None = None
@@ -158,8 +159,7 @@ class WorkerNode:
 
     def get_dense_version(self) -> tuple[int, int, StepSummary | None] | None:
         """Return the generation and version of `dense`. Safe on the caller's thread."""
-        plane = self._get_caller_data_plane()
-        return (plane.context.generation, plane.step, plane.summary) if plane else None
+        return None if self.is_step_interrupted() else self._dense_version
 
     def set_weights_checksum(self, checksum: int) -> None:
         if plane := self._get_caller_data_plane():
@@ -227,6 +227,7 @@ class WorkerNode:
             if not (self.control.is_initial_worker or self._get_caller_data_plane()):
                 self.control.last_jump = plane.context.generation, plane.step
             self._caller_generation = plane.script_generation
+            self._dense_version = plane.script_generation, plane.step, plane.summary
             self.control.has_script_started = True
             on_ready(step_start)
             return None

@@ -13,7 +13,7 @@ class SnapshotSource(Protocol):
     """The optimizers that the script's thread runs."""
 
     position: tuple[int, int]
-    """The generation and the version of the weights."""
+    """The script's generation, and the version of the weights."""
     is_reference: bool
     """Whether this worker is the one whose snapshot of that version is saved."""
 
@@ -33,7 +33,10 @@ class OptimizerSnapshots:
         self._request: OptimizerSnapshotRequested | None = None
         self._server_id: PeerId | None = None
         """The server that has `_request`."""
-        self._forwarded_request: tuple[PeerId, OptimizerSnapshotRequested] | None = None
+        self._forwarded_requests: list[tuple[PeerId, OptimizerSnapshotRequested]] = []
+
+    def get_version(self) -> int:
+        return self.source.position[1] if self.source else 0
 
     def is_behind(self, generation: int, version: int) -> bool:
         return self.source is not None and self.source.position < (generation, version)
@@ -58,19 +61,29 @@ class OptimizerSnapshots:
         self, source: PeerId, message: OptimizerSnapshotRequested | OptimizerSnapshotProvided
     ) -> None:
         if isinstance(message, OptimizerSnapshotRequested):
-            self._forwarded_request = source, message
+            self._forwarded_requests.append((source, message))
         elif message.request == self._request:
             self.reply = message
 
-    def send_pending(self, assignment: Assignment) -> None:
-        server = assignment.shard_servers[0]
-        if self._request and not self.reply and server.peer_id != self._server_id:
+    def send_pending(self, assignment: Assignment, generation: int, has_finished: bool) -> None:
+        """`generation` is that of the script, which a rewind does not change."""
+        server, request = assignment.shard_servers[0], None if self.reply else self._request
+        if request and request.generation < generation:
+            request = None  # A rollback has ended the script's call.
+        if request and (request.generation, self._server_id) != (
+            assignment.generation,
+            server.peer_id,
+        ):
+            self._request = msgspec.structs.replace(request, generation=assignment.generation)
             self._server_id = server.peer_id
             self._network.add_peer(server)
             self._network.send_message(server.peer_id, self._request)
-        if self._forwarded_request and self.source:
-            server_id, request = self._forwarded_request
-            if snapshot := self.source.take_snapshot(request.generation, request.version):
-                self._forwarded_request = None
-                reply = OptimizerSnapshotProvided(request, snapshot)
-                self._network.send_message(server_id, reply, Priority.BULK)
+        source = self.source if self.source and self.source.position[0] == generation else None
+        for server_id, forwarded in list(self._forwarded_requests):
+            is_behind = source and source.position[1] < forwarded.version
+            if is_behind and not (has_finished or request):
+                continue
+            self._forwarded_requests.remove((server_id, forwarded))
+            snapshot = source.take_snapshot(generation, forwarded.version) if source else None
+            reply = OptimizerSnapshotProvided(forwarded, snapshot, snapshot is not None)
+            self._network.send_message(server_id, reply, Priority.BULK)

@@ -1,7 +1,6 @@
 """A model with one branch for each optimizer that the workers run. Argument: a Case's fields."""
 
 import json
-import os
 import sys
 import time
 from pathlib import Path
@@ -13,6 +12,7 @@ from safetensors.torch import save_file
 from torch import nn, optim
 
 import ltps
+from ltps.torch.restore import step_recorder
 
 PATH = Path(__file__)
 SAMPLE_COUNT = 12
@@ -22,10 +22,10 @@ class Case(NamedTuple):
     directory: str
     """Each worker writes its final tower there."""
     seed: int = 0
-    pause_step: int | None = None
-    """Worker 1 waits there until the directory has the file "continue"."""
-    slow_step: int = 0
-    """The steps from it to `pause_step` leave time for a checkpoint."""
+    pause_steps: tuple[int, ...] = ()
+    """A worker writes "STEP-INDEX" in each, and waits until the directory has "continue-STEP"."""
+    has_records: bool = False
+    """Whether every step has a record, whatever it costs, or none."""
 
 
 class CustomAdamW(optim.AdamW):
@@ -71,22 +71,25 @@ def generate_global_batch(step):
 
 
 def wait_at_step(case, trainer):
-    if case.pause_step is None or os.path.exists(f"{case.directory}/continue"):
-        return
-    time.sleep(0.2 if trainer.step_index >= case.slow_step else 0)
-    if trainer.step_index == case.pause_step and trainer.worker_index == 1:
-        Path(case.directory, "waiting").touch()
-        while not os.path.exists(f"{case.directory}/continue"):
+    step, directory = trainer.step_index, Path(case.directory)
+    if step in case.pause_steps and not trainer.is_skipping:
+        (directory / f"{step}-{trainer.worker_index}").touch()
+        while not (directory / f"continue-{step}").exists():
             time.sleep(0.02)
 
 
 if __name__ == "__main__":
     case = Case(**json.loads(sys.argv[1]))
+    if case.has_records:
+        step_recorder.StepRecorder.get_interval = lambda self: 1
+    else:
+        step_recorder.MAX_RECORD_BYTES = 0
     model, *arguments = build_training(case.seed)
     with ltps.torch.Trainer(model, *arguments) as trainer:
         for ids in trainer.iterate_batches(
             lambda partition, step: generate_global_batch(step)[partition :: trainer.worker_count]
         ):
+            loss = model(ids, trainer.step_index)
             wait_at_step(case, trainer)
-            trainer.minimize_loss(model(ids, trainer.step_index))
+            trainer.minimize_loss(loss)
     save_file(model.tower.state_dict(), f"{case.directory}/{trainer.worker_index}.safetensors")

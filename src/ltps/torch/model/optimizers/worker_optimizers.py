@@ -88,7 +88,7 @@ class WorkerOptimizers:
                 self._load_weights(snapshot)
         elif published := client.get_dense_version():
             self._follow_version(*published)
-        if not self.position[0] and client.is_step_interrupted():
+        elif not self.position[0] and client.is_step_interrupted():
             client.restart_script()  # The `with` block must begin with the job's parameters.
         for name, rows in layout.dense_rows.items():
             own_rows = layout.worker_rows.get(name, rows)
@@ -109,19 +109,19 @@ class WorkerOptimizers:
         if is_restore:
             self._read_initial_weights()
             if not self._copy_snapshot(OptimizerSnapshotRequested(generation, version)):
-                return
+                self._client.restart_script()  # That rolls the job back, unless it has done so.
         elif summary and summary.reference and summary.step == self.position[1] == version - 1:
             self._run_step(summary)
             index, checksum = summary.reference
             self.is_reference = index == self._client.wait_for_identity().index
-            if checksum != self._checksum:
+            if checksum and self._checksum not in (0, checksum):  # A resent step has none.
                 self._copy_reference(generation, version, index)
         else:
             raise RuntimeError(f"version {version} does not follow version {self.position[1]}")
         self._checksum = 0 if version % COMPARISON_INTERVAL else self.compute_checksum()
-        self._client.set_weights_checksum(self._checksum)
         self._snapshot_position = generation, version
         self.position = generation, version
+        self._client.set_weights_checksum(self._checksum)
 
     def _copy_reference(self, generation: int, version: int, index: int) -> None:
         self._copy_snapshot(OptimizerSnapshotRequested(generation, version, index))
@@ -144,7 +144,7 @@ class WorkerOptimizers:
                     message = f"{item.description} has other parameters, so its state starts anew"
                     is_resumed = request.version > 0
                     self._client.events.emit(ModelNotice(message, is_resumed, is_resumed))
-        return reply is not None
+        return reply is not None and reply.is_available
 
     def _load_weights(self, snapshot: OptimizerSnapshot) -> None:
         if snapshot.weights:
