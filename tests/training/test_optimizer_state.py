@@ -1,6 +1,7 @@
 """Every optimizer of two packages continues bit for bit from a snapshot, or is refused by name."""
 
 import inspect
+import random
 
 import msgspec
 import numpy as np
@@ -75,7 +76,8 @@ def train_plainly(build_optimizer):
         model.zero_grad()
         compute_loss(model, step).backward()
         # The Trainer gives each step's optimizers these random numbers.
-        torch.manual_seed(int(np.random.SeedSequence([0, step]).generate_state(1)[0]))
+        for set_seed in (torch.manual_seed, np.random.seed, random.seed):
+            set_seed(int(np.random.SeedSequence([0, step]).generate_state(1)[0]))
         optimizer.step()
     return model.state_dict()
 

@@ -93,7 +93,7 @@ def test_stop_signal_and_rollback(jobs):
 
 
 def test_successors_copy_the_state_of_a_live_worker(jobs):
-    faults = {5: "worker:0", 9: "server:0", 13: "worker:1"}
+    faults = {5: "worker:0", 9: "worker:2", 13: "worker:1"}
     settings = {**EXACT_MODE, **get_arguments(jobs, pause_steps=[*faults], has_records=True)}
     settings |= {"job.step_count": 17, "cluster.worker_count": 3, "checkpoint.interval_s": 1000}
     job = jobs.start_job(jobs.write_job(cases.PATH, settings))
@@ -101,9 +101,27 @@ def test_successors_copy_the_state_of_a_live_worker(jobs):
     job.wait_for_exit()
     assert job.read_events("generation_started")[1:] == events
     assert [event.get("rollback_cause") for event in events] == [None] * 3
-    assert [events[0]["first_step"], events[2]["first_step"]] == [5, 13]
+    assert [event["first_step"] for event in events] == [*faults]
     assert_matches(jobs, job, train_reference(17), worker_count=3)
     job.verify_logs()
+
+
+def test_shard_0_moves(jobs):
+    """The gradients, their summary and the restored snapshot follow it."""
+    settings = {**EXACT_MODE, **get_arguments(jobs), "job.step_count": 3, "cluster.shard_count": 3}
+    jobs.run_job(job_file := jobs.write_job(cases.PATH, settings))
+    overrides = {**get_arguments(jobs, pause_steps=[5]), "job.step_count": 100_000}
+    job = jobs.start_job(job_file, "--resume", overrides=overrides)
+    wait_for_pause(jobs, job, 5)
+    drain = jobs.start_command(["drain", job.output_directory, "server:0"])
+    (jobs.directory / "continue-5").touch()
+    drain.wait_for_exit()
+    job.process.terminate()
+    job.wait_for_exit(ExitCode.TERMINATED)
+    assert len(job.read_events("generation_started")) == 2
+    step = job.read_events("checkpoint_saved")[-1]["step"]
+    run_ltps("export", job.output_directory, job.output_directory / "model.safetensors")
+    assert job.load_model()["counter"].tolist() == [step]
 
 
 def test_default_settings_under_packet_loss(jobs):

@@ -32,6 +32,10 @@ class CustomAdamW(optim.AdamW):
     pass
 
 
+class CustomSGD(optim.SGD):
+    pass
+
+
 OPTIMIZERS = {
     "subclass": lambda items: CustomAdamW(items, lr=0.01, eps=1e-4),
     "lamb": lambda items: pytorch_optimizer.Lamb(items, lr=0.01, eps=1e-4),
@@ -50,12 +54,17 @@ class Model(nn.Module):
     def __init__(self):
         super().__init__()
         self.table = nn.EmbeddingBag(50, 20, sparse=True)
+        self.counter = nn.Parameter(torch.zeros(1))
+        """Its optimizer adds 1 in each step."""
         self.tower = nn.ModuleDict({name: nn.Linear(20, 7, name != "muon") for name in OPTIMIZERS})
 
     def forward(self, ids, step=0):
         features, targets = self.table(ids), (ids[:, :1] * torch.arange(1, 8)).sin()
         layers = [item for name, item in self.tower.items() if name != "rarely_used" or step % 3]
-        return sum((layer(features) - targets).square().mean() for layer in layers)
+        return (
+            sum((layer(features) - targets).square().mean() for layer in layers)
+            - (self.counter - self.counter.detach()).sum()
+        )
 
 
 def build_training(seed):
@@ -63,6 +72,7 @@ def build_training(seed):
     model = Model()
     optimizers = [build(list(model.tower[name].parameters())) for name, build in OPTIMIZERS.items()]
     optimizers.append(optim.Adagrad(model.table.parameters(), lr=0.05, eps=1e-4))
+    optimizers.append(CustomSGD([model.counter], lr=1))
     return model, optimizers, [optim.lr_scheduler.ExponentialLR(optimizers[1], 0.9)]
 
 

@@ -5,6 +5,7 @@ worker, and a worker pushes it only after it has applied the previous one, so no
 """
 
 import contextlib
+import random
 import threading
 from collections.abc import Iterator, Mapping
 
@@ -24,6 +25,7 @@ from ltps.torch.model.checksum import compute_checksums
 from ltps.torch.model.gradient_edits import suspend_monitor
 from ltps.torch.model.optimizers.state_encoding import OptimizerState
 from ltps.torch.model.schedule import Schedule
+from ltps.torch.restore.random_state import GeneratorSet
 from ltps.torch.restore.serialization import decode_value, encode_value
 from ltps.worker.client import WorkerClient
 
@@ -168,7 +170,7 @@ class WorkerOptimizers:
         with (
             self._expose_parameters(gradients),
             self._schedule.substitute_options(hyperparameters),
-            self._share_generator(summary.step),
+            self._share_generators(summary.step),
             torch.autocast("cpu", enabled=False),
             torch.enable_grad(),
             suspend_monitor(),
@@ -195,11 +197,13 @@ class WorkerOptimizers:
             parameter.data, parameter.grad = values, None
 
     @contextlib.contextmanager
-    def _share_generator(self, step: int) -> Iterator[None]:
+    def _share_generators(self, step: int) -> Iterator[None]:
         """An optimizer that draws random numbers must get the same ones on all workers."""
-        with torch.random.fork_rng(devices=[], device_type="cpu"):
-            seed = np.random.SeedSequence([abs(self._client.config.job.seed), step])
-            torch.default_generator.manual_seed(int(seed.generate_state(1)[0]))
+        generators, job_seed = GeneratorSet(), abs(self._client.config.job.seed)
+        with generators.substitute_states(generators.get_states()):
+            seed = int(np.random.SeedSequence([job_seed, step]).generate_state(1)[0])
+            for set_seed in (torch.default_generator.manual_seed, np.random.seed, random.seed):
+                set_seed(seed)
             yield
 
     def _encode_state(self) -> bytes:
