@@ -213,10 +213,8 @@ class LocalState:
 
     def copy_user_values(self) -> Callable[[], tuple[bytes, list[Any]]]:
         """Copy `state`. Return a function that encodes the arguments of `restore_user_values`."""
-        encode, names = (
-            snapshot_value(self._split_user_values()[0], "state"),
-            self._list_object_names(),
-        )
+        encode = snapshot_value(self._split_user_values()[0], "state")
+        names = self._list_object_names()
         return lambda: (encode(), names)
 
     @contextlib.contextmanager
