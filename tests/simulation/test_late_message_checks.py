@@ -55,8 +55,8 @@ def test_sender_that_is_omitted_too_often_is_found(monkeypatch):
 def test_estimate_for_a_worker_that_contributed_is_found(monkeypatch):
     add_estimate = Owner._add_estimate
 
-    def estimate_one_more(self, rows, gathering, description):
-        add_estimate(self, rows, gathering, description)
+    def estimate_one_more(self, rows, gathering):
+        add_estimate(self, rows, gathering)
         if self._open.estimate_ratio:
             self._open.estimate_ratio += 1 / gathering.get_contributors().bit_count()
 

@@ -316,7 +316,8 @@ class ServerExchange:
                     timer = min(timer, hops.aggregator.poll(now))
                 if hops.owner:
                     version = hops.aggregator.upstream.dense_version if hops.aggregator else None
-                    timer = min(timer, hops.owner.poll(now, version))
+                    has_reads = bool(hops.aggregator and hops.aggregator.has_open_reads)
+                    timer = min(timer, hops.owner.poll(now, version, has_reads))
         except HyperparameterMismatchError as error:
             self.failure = str(error)
             return math.inf

@@ -74,6 +74,12 @@ class Forwarder(Hop):
         self._private_times: dict[int, float] = {}
         """By step: when a relay forwards the private bucket at the latest."""
 
+    @property
+    def has_open_reads(self) -> bool:
+        """Whether a client awaits rows of the current version."""
+        plan = self._plans.get(self.upstream.dense_version)
+        return bool(plan and plan.reads)
+
     def _get_open_step(self) -> int:
         return self._open_step
 

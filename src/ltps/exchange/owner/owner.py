@@ -354,11 +354,12 @@ class Owner(Hop):
             self._tile_versions[bucket] = self.version + 1
             self._publish_tile(bucket, is_exact=True)
 
-    def poll(self, now: float, received_version: int | None) -> float:
+    def poll(self, now: float, received_version: int | None, has_open_reads: bool = False) -> float:
         """Complete at most one step, or send one early reply, so that input does not wait long.
 
         `received_version` is the aggregator's, if any. Until that is current, early replies would
-        compete with the critical traffic of other servers on the site links.
+        compete with the critical traffic of other servers on the site links. `has_open_reads` is
+        true while the aggregator has yet to forward rows of that version.
         """
         current, gatherings = self._open, self._take_changed_gatherings(now)
         if gatherings or self._has_late_rows:
@@ -379,7 +380,7 @@ class Owner(Hop):
                     self._sum_bucket(gathering)
         is_idle = received_version is None or received_version >= self.published_version
         if not (current.inbox.open_count or current.is_applied):
-            current.is_applied = self._apply_held_updates(now, is_idle)
+            current.is_applied = self._apply_held_updates(now, is_idle and not has_open_reads)
         if current.is_applied and self.mover.has_all_rows(self.version + 1):
             self._complete_step(now)
         self._norms.report_unclipped_steps(self.version)
