@@ -6,6 +6,7 @@ import pytest
 
 from ltps.exchange.owner import clipping
 from ltps.exchange.plans.plan import DeferredRows, Plan, Rows, split_by_label
+from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.wire import payloads
 from ltps.link.flows import PartialPayload
 from ltps.tensors.layout import ANY_ID
@@ -45,6 +46,17 @@ def test_lookup_finds_exactly_the_inserted_keys(count):
     expected = {key: index for index, key in enumerate(zip(plan.groups, plan.ids, strict=True))}
     positions = plan.find_positions(ids[1] << 51, segments[1]).tolist()
     assert positions == [expected.get(k, -1) for k in zip(segments[1], ids[1] << 51, strict=True)]
+
+
+def test_matches_follow_the_growth_of_both_plans():
+    generator = np.random.default_rng(0)
+    plan, other = plans = StepPlan(0, WIDTHS, 0), StepPlan(1, WIDTHS, 0)
+    for _ in range(40):
+        for index in generator.integers(2, size=2):
+            plans[index].insert_rows(generator.integers(3, size=9), generator.integers(99, size=9))
+        expected = other.find_positions(plan.ids, plan.groups)
+        assert np.array_equal(plan.match_rows(other)[: plan.count], expected)
+    assert 0.3 < np.mean(expected >= 0) < 0.9
 
 
 @pytest.mark.parametrize("labels", [[], [2, 2], [3, 0, 3, 1, 0]])

@@ -56,19 +56,13 @@ class RowMover:
 
     def find_leaving_rows(self, plan: Plan, positions: Ids, step: int) -> Mask:
         """Return which of `positions` have another owner from `step` on."""
-        is_leaving = np.zeros(len(positions), np.bool_)
-        for departure in self._departures:
-            if departure.step == step:
-                is_leaving |= departure.plan.find_keys_of(plan, positions) != ABSENT
-        return is_leaving
+        return _find_rows(plan, positions, [i.plan for i in self._departures if i.step == step])
 
     def find_arriving_rows(self, plan: Plan, positions: Ids, step: int) -> Mask:
         """Return which of `positions` this server owns in `step`, but does not hold yet."""
-        is_arriving = np.zeros(len(positions), np.bool_)
-        for move_step, sources in self._context.directory.arrivals.items():
-            for rows in sources.values() if move_step <= step else ():
-                is_arriving |= rows.find_keys_of(plan, positions) != ABSENT
-        return is_arriving
+        arrivals = self._context.directory.arrivals
+        moves = [rows for key in arrivals if key <= step for rows in arrivals[key].values()]
+        return _find_rows(plan, positions, moves)
 
     def read_departed_rows(self, plan: Plan, positions: Ids) -> tuple[Ids, Rows | None]:
         """Return those of `positions` that this server still owns, and the others' last values.
@@ -303,3 +297,16 @@ class RowMover:
             departure.forwarded_step = step
             message = LateRowsForwarded(*context.scope, departure.step, parts, step)
             context.send_message(departure.target, message)
+
+
+def _find_rows(plan: Plan, positions: Ids, moves: list[Plan]) -> Mask:
+    """Return which of `positions` one of `moves` has. The fewer keys are looked up."""
+    is_found = np.zeros(len(positions), np.bool_)
+    for rows in moves:
+        if rows.count < len(positions):
+            is_moved = np.zeros(plan.count + 1, np.bool_)  # The last entry is that of ABSENT.
+            is_moved[plan.find_positions(rows.ids, rows.groups)] = True
+            is_found |= is_moved[positions]
+        else:
+            is_found |= rows.find_keys_of(plan, positions) != ABSENT
+    return is_found

@@ -88,7 +88,7 @@ class OwnedRows:
         plan.stages[unmarked] = Stage.FINAL
         following = self._plans.get(plan.step + 1)
         if self.unmarked_step <= plan.step < self.last_step and following and following.count:
-            is_unread = following.find_keys_of(plan, unmarked) == ABSENT
+            is_unread = plan.match_rows(following)[unmarked] == ABSENT
             is_unread &= ~self._mover.find_leaving_rows(plan, unmarked, following.step)
             plan.is_private[unmarked] = (
                 is_unread & self._updater.is_splittable[plan.groups[unmarked]]
@@ -104,12 +104,14 @@ class OwnedRows:
             return False
         positions = read.positions.compress(plan.revisions[read.positions] == 0)
         if previous := self._plans.get(plan.step - 1):  # A step changes the rows that it reads.
-            positions = positions.compress(previous.find_keys_of(plan, positions) == ABSENT)
+            positions = positions.compress(plan.match_rows(previous)[positions] == ABSENT)
         if stage == Stage.EARLY:
             positions = positions.compress(~self._find_private_rows(plan, positions, 2))
         positions = positions[~self._mover.find_arriving_rows(plan, positions, plan.step)]
         self._load_rows(plan, positions)
         self._send_reply(plan, read, stage, self.version)
+        if following := self._plans.get(plan.step + 1):
+            plan.match_rows(following)  # The marks of the final reply then need no lookup.
         return True
 
     def _find_private_rows(self, plan: StepPlan, positions: Ids, age: int) -> Mask:
@@ -117,7 +119,7 @@ class OwnedRows:
         earlier = self._plans.get(plan.step - age)
         if earlier is None or not earlier.is_private.any():
             return np.zeros(len(positions), np.bool_)
-        earlier_positions = earlier.find_keys_of(plan, positions)
+        earlier_positions = plan.match_rows(earlier)[positions]
         return earlier.is_private[earlier_positions] & (earlier_positions != ABSENT)
 
     def _load_rows(self, plan: StepPlan, positions: Ids) -> None:

@@ -9,6 +9,8 @@ from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
 from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows, extend_zeros
 from ltps.exchange.wire.payloads import Reply, Stage
 from ltps.link.interfaces import PeerId
+from ltps.tensors.id_index import extend_array
+from ltps.tensors.id_probe import ABSENT
 from ltps.tensors.layout import Ids, Values
 
 
@@ -70,6 +72,8 @@ class StepPlan(Plan):
         """By next hop and number."""
         self.routing_number = 0
         """Of the latest fetches."""
+        self._matches = weakref.WeakKeyDictionary[Plan, tuple[Ids, int, int]]()
+        """The result of `match_rows`, with both plans' counts at the time."""
 
     def insert_rows(self, segments: Ids | int, ids: Ids) -> Ids:
         positions = super().insert_rows(segments, ids)
@@ -79,6 +83,20 @@ class StepPlan(Plan):
                 for array in (self.stages, self.revisions, self.is_private)
             )
         return positions
+
+    def match_rows(self, other: Plan) -> Ids:
+        """Return the position of each row in `other`, or ABSENT. Only new rows cost a lookup."""
+        matches, count, other_count = self._matches.get(other, (NO_POSITIONS, 0, other.count))
+        if len(matches) < self.count:
+            matches = extend_array(matches, self.capacity)
+        if count < self.count:
+            matches[count : self.count] = other.find_keys_of(self, np.arange(count, self.count))
+        if other_count < other.count:
+            added = np.arange(other_count, other.count)
+            positions = self.find_keys_of(other, added)
+            matches[positions[positions != ABSENT]] = added[positions != ABSENT]
+        self._matches[other] = matches, self.count, other.count
+        return matches
 
     def store_values(self, positions: Ids, packed: Values) -> None:
         self.rows.store_rows(positions, packed)
