@@ -51,6 +51,8 @@ class RowMover:
         self._arrivals: dict[tuple[int, PeerId], Arrival] = defaultdict(Arrival)
         """By step and source, likewise."""
         self._late_parts: list[LatePart] = []
+        self._left_plans: list[Plan] = []
+        """The rows that have left in the open step."""
 
     # Reads
 
@@ -91,7 +93,9 @@ class RowMover:
     def end_step(self, version: int) -> None:
         if not self._context.layout.movable_segments:
             return
-        step, targets = self.planner.plan_moves(self._plans[version - 1], version)
+        plan, left_plans, self._left_plans = self._plans[version - 1], self._left_plans, []
+        has_left = _find_rows(plan, np.arange(plan.count), left_plans)
+        step, targets = self.planner.plan_moves(plan, version, has_left)
         self._departures += [Departure(step, *item) for item in targets.items()]
         for departure in self._departures:
             if departure.step == version + EARLY_COPY_STEP_COUNT:
@@ -149,6 +153,7 @@ class RowMover:
                     row_moves.remove_rows(self._states[shard], segment, plan.ids[part])
                     self.planner.counts[segment].store.remove_ids(plan.ids[part])
                 departure.has_left = True
+                self._left_plans.append(plan)
         self._updater.home_step = step
         self.forward_late_rows()
 

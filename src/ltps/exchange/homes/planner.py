@@ -31,8 +31,7 @@ class MovePlanner:
         self._states = states
         layout, topology = context.layout, context.topology
         self.counts = {key: UseCounts(layout.home_count) for key in layout.movable_segments}
-        self._number = topology.numbers[context.identity.peer_id]
-        self._listeners = topology.list_listeners(self._number)
+        self._listeners = topology.list_listeners(topology.numbers[context.identity.peer_id])
         self._site_homes = {
             site: home
             for home, site in enumerate(context.config.cluster.sites[: layout.home_count])
@@ -92,8 +91,10 @@ class MovePlanner:
                 self._uses.append((home, part.positions))
                 self._workers[home] |= int.from_bytes(part.header.provenance.contributors, "little")
 
-    def plan_moves(self, plan: Plan, version: int) -> tuple[int, dict[PeerId, Plan]]:
-        """Follow the step of `plan`, which has led to `version`.
+    def plan_moves(
+        self, plan: Plan, version: int, has_left: Mask
+    ) -> tuple[int, dict[PeerId, Plan]]:
+        """Follow the step of `plan`, which has led to `version`. `has_left` is by position.
 
         Return the step of the announced moves, and their rows by target.
         """
@@ -101,18 +102,25 @@ class MovePlanner:
         is_used: Mask = np.zeros((plan.count, layout.home_count), np.bool_)
         is_counted, uses, self._uses = np.zeros(plan.count, np.bool_), self._uses, []
         for home, positions in uses:
-            is_used[positions, home] = is_counted[positions] = True
+            is_used[:, home][positions] = is_counted[positions] = True
         worker_counts = np.array([mask.bit_count() for mask in self._workers])
         shares, self._workers = worker_counts / max(worker_counts.sum(), 1), [0] * layout.home_count
         is_open, moves = self._find_open_shards(), self._list_expired_rows(version)
-        for segment, part in plan.split_segments(is_counted.nonzero()[0]):
+        own_homes = set(map(layout.get_home, self._states))
+        for segment, part in plan.split_segments((is_counted & ~has_left).nonzero()[0]):
             if counts := self.counts.get(segment):
-                shards = context.directory.locate_shards(plan.groups[part], plan.ids[part], version)
-                is_own = topology.get_server_numbers(shards) == self._number
-                part, homes = part[is_own], layout.shard_homes.take(shards[is_own])
                 ids = plan.ids[part]
-                best_homes = counts.record_uses(ids, is_used[part], homes, version - 1, shares)
-                ids, best_homes = ids[best_homes != homes], best_homes[best_homes != homes]
+                if len(own_homes) == 1:
+                    homes = np.full_like(ids, min(own_homes))
+                else:
+                    shards = context.directory.locate_shards(plan.groups[part], ids, version)
+                    homes = layout.shard_homes.take(shards)
+                best_homes = counts.record_uses(
+                    ids, is_used.take(part, 0), homes, version - 1, shares
+                )
+                if not len(moving := (best_homes != homes).nonzero()[0]):
+                    continue
+                ids, best_homes = ids[moving], best_homes[moving]
                 is_accepted = is_open[
                     layout.slot_shards[best_homes, layout.compute_slots(segment, ids)]
                 ]
