@@ -15,7 +15,9 @@ from ltps.worker.node import WorkerNode
 class ValidatedSimulation(Simulation):
     """Worker W of 3 offers `scores[step] + W - 1` before each step of `scores`."""
 
-    def __init__(self, monkeypatch, scores: dict[int, float], settings=None, **options):
+    def __init__(
+        self, monkeypatch, scores: dict[int, float], settings=None, sequential_step=None, **options
+    ):
         self.scores = scores
         self.uses_sums = False
         """Whether the workers get their means through `sum_tensors`."""
@@ -33,7 +35,7 @@ class ValidatedSimulation(Simulation):
             ),
         )
         config = create_config({"sync.step_deadline_ms": None} | (settings or {}))
-        workload = WorkloadOptions(counter_rows_per_step=1)
+        workload = WorkloadOptions(counter_rows_per_step=1, sequential_step=sequential_step)
         super().__init__(Scenario(config=config, workload=workload, **options))
 
     def _validate(self, node, start, on_ready):

@@ -34,7 +34,7 @@ class ScriptedClient:
     ABSENT_STEP_COUNT steps, and a sequential job rolls back.
     """
 
-    has_finished = has_pending_dense = False
+    has_finished = has_pending_dense = has_step_record = False
 
     def __init__(self, faults, worker_index=0, worker_count=1, saved_state=None):
         mark_transient(self)
@@ -131,7 +131,7 @@ class ScriptedClient:
     def get_dense(self):
         return np.zeros((self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32)
 
-    def restart_script(self):
+    def restart_script(self, is_replay=False):
         raise ScriptRestart
 
     def set_loop_progress(self, *_):

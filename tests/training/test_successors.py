@@ -86,3 +86,23 @@ def test_killed_processes_cost_no_rollback(jobs, loop_name):
     np.testing.assert_equal(job.load_model(), reference.load_model())
     assert not [item for item in job.read_events("model_notice") if item.get("is_warning")]
     job.verify_logs()
+
+
+@pytest.mark.parametrize(
+    ("loop_name", "point", "survivor_process_count"),
+    [("phases", "step-14", 1), ("late_tensor", "step-9", 2)],
+)
+def test_successor_that_restarts_causes_a_rollback_only_if_its_record_lacks_a_tensor(
+    jobs, loop_name, point, survivor_process_count
+):
+    settings, faults = {"cluster.worker_count": 2}, [("worker:1", 1, point)]
+    reference, _ = start_loop(jobs, loop_name, "reference", settings=settings)
+    reference.wait_for_exit()
+    job, directory = start_loop(jobs, loop_name, "killed", faults, settings)
+    kill_nodes(job, directory, faults)
+    job.wait_for_exit()
+    assert len(job.read_events("process_started", node="worker:1")) > 2
+    assert len(read_traces(directory, 0)) == survivor_process_count
+    np.testing.assert_equal(job.load_model(), reference.load_model())
+    assert not job.read_events("model_notice", is_warning=True)
+    assert ("previous was too large" in job.read_output()) == (loop_name == "late_tensor")

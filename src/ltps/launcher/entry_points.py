@@ -19,7 +19,6 @@ from ltps.checkpoint.score import Score, write_score
 from ltps.checkpoint.store import CheckpointStore, StoreReader
 from ltps.config.loading import ConfigError
 from ltps.control.relay_paths import ProbingRelayNode
-from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.coordinator.metadata import MetadataAccessError, MetadataError, MetadataStore
 from ltps.coordinator.metadata_sqlite import SqliteMetadataStore
 from ltps.coordinator.node import Coordinator
@@ -179,7 +178,7 @@ class ProcessMain:
         error = self._run_training_script(client)
         if client.is_restarting and not node.outcome:
             release_resources()  # Its threads and exit handlers are for the end of the script.
-            return Outcome(ExitCode.EVICTED, SCRIPT_RESTART_REASON)
+            return Outcome(ExitCode.EVICTED, client.restart_reason)
         if client.is_restarting:
             error = None
         is_completed = error is None

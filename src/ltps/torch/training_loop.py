@@ -158,7 +158,7 @@ class TrainingLoop:
 
     def restart_for_replay(self, has_left_early: bool = False) -> None:
         if self._state.replay.request_replay(has_left_early):
-            self._client.restart_script()
+            self._client.restart_script(is_replay=True)
 
     def _check_position_reached(self) -> None:
         """Call this at the end of the script's data, before which a restored position must lie."""

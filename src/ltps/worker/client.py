@@ -14,6 +14,7 @@ import numpy as np
 from ltps.config.schema import DataScope
 from ltps.control.optimizer_messages import OptimizerSnapshotProvided, OptimizerSnapshotRequested
 from ltps.control.script_messages import FinishRequested, LoopProgress, ScriptPhase
+from ltps.control.sequential_messages import SCRIPT_RESTART_REASON
 from ltps.control.tensor_sums import EncodedArrays
 from ltps.exchange.assignment import ExitCode, OptimizerSnapshot, Outcome, WorkerState
 from ltps.exchange.wire.payloads import StepSummary
@@ -54,6 +55,9 @@ class ScriptRestart(BaseException):
 class WorkerClient:
     is_restarting = False
     """Whether `restart_script` has been called."""
+    restart_reason = SCRIPT_RESTART_REASON
+    has_step_record = False
+    """Whether the script has restored a record instead of a checkpoint's state."""
     has_finished = False
     """Whether `finish` has returned True."""
     averaged_norm: tuple[int, float] | None = None
@@ -141,9 +145,14 @@ class WorkerClient:
             )
         )
 
-    def restart_script(self) -> NoReturn:
-        """Run the script again in a new process, since it may have changed anything in this one."""
+    def restart_script(self, is_replay: bool = False) -> NoReturn:
+        """Run the script again in a new process, since it may have changed anything in this one.
+
+        The job rolls back, unless `is_replay` only asks for another way to the same record.
+        """
         self.is_restarting = True
+        if is_replay and self.has_step_record:
+            self.restart_reason = "its script needs another run to reach the data position"
         raise ScriptRestart
 
     def restrict_data_scope(self, data_scope: DataScope) -> None:

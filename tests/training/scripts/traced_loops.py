@@ -116,6 +116,25 @@ def train_with_validation():
         mean_error.reset()
 
 
+def train_with_phases():
+    """A skipped epoch changes `state`, so that a restore needs a second run of the script."""
+    while state["epoch"] < 3:
+        loader = DataLoader(AugmentedSamples(5 + state["epoch"]), BATCH_SIZE, shuffle=True)
+        for batch in trainer.iterate_batches(loader):
+            trace_point(f"step-{trainer.step_index}")
+            trainer.minimize_loss(compute_loss(*batch))
+        state["epoch"] += 1
+
+
+def train_with_late_tensor():
+    """The loop defines a large tensor that its next iteration reads."""
+    for batch in trainer.iterate_batches(DataLoader(AugmentedSamples(12), BATCH_SIZE)):
+        trace_point(f"step-{trainer.step_index}")
+        scale = previous.mean() if trainer.step_index else 1  # noqa: F821
+        trainer.minimize_loss(scale * compute_loss(*batch))
+        previous = torch.rand(5000)  # noqa: F841
+
+
 torch.manual_seed(0)
 model = Model(*[] if LOOP_NAME == "function" else [nn.BatchNorm1d(16), nn.Dropout(0.2)])
 for seed_generator in torch.manual_seed, np.random.seed, random.seed:
@@ -125,5 +144,6 @@ optimizers = [
     torch.optim.AdamW(model.layers.parameters(), 0.01),
 ]
 scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizers[1], 0.99)
-with ltps.torch.Trainer(model, optimizers, scheduler) as trainer:
+state = {"epoch": 0} if LOOP_NAME == "phases" else None
+with ltps.torch.Trainer(model, optimizers, scheduler, state) as trainer:
     globals()[f"train_with_{LOOP_NAME}"]()

@@ -127,7 +127,7 @@ class LoaderSource:
         if has_drawn and not position:
             self._drawn_end_epochs.add(self._first_epoch)
         if self._draws.needs_restart and not self.is_loop_skipped:
-            get_current_client().restart_script()
+            get_current_client().restart_script(is_replay=True)
 
     def close_loop(self) -> None:
         """End the open loop's epochs, whether or not they have batches left."""
@@ -420,7 +420,7 @@ class LoaderSource:
         has_lost_state, self._has_lost_state = self._has_lost_state, False
         if has_lost_state and self._can_rebuild_state():
             needs_full_replay.value = True
-            get_current_client().restart_script()
+            get_current_client().restart_script(is_replay=True)
 
     def _can_rebuild_state(self) -> bool:
         has_state = self._adapter.may_hide_state or self._adapter.is_persistent

@@ -105,7 +105,6 @@ class VariableMonitor:
         """That of the Trainer's `with` block. Its callers' loops are not part of the job."""
         self._local_state, self._input_crc, self._client = local_state, input_crc, client
         self._emit_notice = client.events.emit
-        self._has_step_record = False
         self._is_restored_generator = is_restored_generator
         self._parameters = list(local_state.model.parameters())
         self._schedule = local_state.get_schedule()
@@ -215,7 +214,7 @@ class VariableMonitor:
 
     def load_record(self, record: VariableRecord, is_own: bool) -> None:
         self._pending, self._is_foreign = record if record.loop_count else None, not is_own
-        self._has_step_record = record.is_step_record
+        self._client.has_step_record = record.is_step_record
         for path, description in record.differences.items() if is_own else ():
             self._add_difference(path, description)
 
@@ -398,7 +397,7 @@ class VariableMonitor:
                 )
 
     def _report_difference(self, path: str, problem: str) -> None:
-        if self._has_step_record:
+        if self._client.has_step_record:
             message = (
                 f"the job rolls back, since {_format_path(path)} {problem} in a step's record. It "
                 "has a tensor of the loop only if its variable is assigned before the first loop"
