@@ -6,6 +6,8 @@ workers, and one with two spares. A lost host is replaced once the job trains ag
 
 import contextlib
 import itertools
+import os
+import signal
 import statistics
 import sys
 import tempfile
@@ -46,17 +48,19 @@ class HostCluster:
         return self._hosts[name]
 
     def inject_fault(self, fault: str) -> float:
-        """Return its time, once the job has passed its earlier steps."""
+        """Return its time, once the job trains again."""
         role, _, scope = fault.partition("-")
-        started = self.job.read_events("process_started")
-        process = [item for item in started if item["node"].startswith(role)][-1]
+        process = self.job.get_process("server:1" if role == "server" else "worker:1")
+        if role == "relay":
+            directory = str(Path(process["data_directory"]).parent)
+            process = self.job.read_events("process_started", data_directory=directory)[-1]
         generation = self.job.read_events("generation_started")[-1]["generation"]
         start_time = time.time()
         if scope:
             parts = Path(process["data_directory"]).parts
             next(host for name, host in self._hosts.items() if name in parts).kill_host()
         else:
-            self.job.signal_node(process["node"])
+            os.kill(process["pid"], signal.SIGKILL)
         self.job.wait_for_event("step_closed", lambda item: item["generation"] > generation)
         if scope:
             self._start_host(**{f"{role}_count": 2 if role == "worker" else 1})

@@ -350,3 +350,52 @@ def test_value_that_cannot_be_saved_is_named(tmp_path, values):
     steps, warnings = train_with_warnings(path, {5: "preemption"})
     assert len(steps) == 7
     assert any("script's values could not be saved" in item for item in warnings)
+
+
+SAMPLER_WEIGHTS = """
+weights = torch.ones(32)
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        for ids in trainer.iterate_batches(DataLoader(range(32), 4, sampler={sampler})):
+            train_batch(ids)
+            weights[ids] *= 0.001
+"""
+MANUAL_BARS = """
+import tqdm
+
+with ltps.torch.Trainer(model, optimizer) as trainer, tqdm.tqdm(total=12) as bar:
+    for epoch in range(3):
+        epoch_bar = tqdm.tqdm(total=4, disable=epoch == 2)
+        for batch in tqdm.tqdm(trainer.iterate_batches(range(4))):
+            train_batch(batch, bar.n, epoch_bar.n)
+            bar.update(), epoch_bar.update()
+        if not trainer.is_skipping:
+            validation_bar = tqdm.tqdm(total=1)
+"""
+ASSIGNED_ARGUMENT = """
+def train_epoch(weight):
+    for batch in trainer.iterate_batches(range(4)):
+        train_batch(batch, weight)
+    return weight / 3
+
+weight = 1.0
+with ltps.torch.Trainer(model, optimizer) as trainer:
+    for epoch in range(3):
+        weight = 0.5 + train_epoch(weight) * (not trainer.is_skipping)
+"""
+
+
+@pytest.mark.parametrize("step", [4, 6, 8])
+@pytest.mark.parametrize(
+    "script",
+    [
+        SAMPLER_WEIGHTS.format(sampler="torch.utils.data.WeightedRandomSampler(weights, 16)"),
+        MANUAL_BARS,
+        ASSIGNED_ARGUMENT,
+    ],
+    ids=["sampler_weights", "manual_bars", "assigned_argument"],
+)
+def test_value_that_is_read_before_the_position_is_restored(tmp_path, script, step):
+    expected = train_script(tmp_path, script, {})
+    for faults in {step: "preemption"}, {step: "checkpoint", step + 1: "rollback"}:
+        assert train_script(tmp_path, script, faults) == expected

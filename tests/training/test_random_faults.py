@@ -147,7 +147,7 @@ def test_worker_that_is_killed_in_a_validation_repeats_it(jobs):
     options = {"validation": "around_loop", "schedule": "plateau", "has_batch_norm": True}
     loop = Loop("shuffled", [24] * 3, "break_by_index", True, 3, has_state=True, **options)
     job = assert_fault_costs_only_time(jobs, loop, Fault("kill_worker", 10, "validation", 0))
-    assert "worker:0 missed steps" in job.read_events("generation_started")[1]["reason"]
+    assert job.read_events("generation_started")[1]["reason"] == "lost worker:0"
 
 
 def test_stateless_worker_rejoins_without_a_rollback(jobs):

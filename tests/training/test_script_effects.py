@@ -341,6 +341,19 @@ def test_scheduler_in_state_that_the_script_never_steps_is_reported():
     assert "never stepped the StepLR" in warning
 
 
+def test_scheduler_in_state_is_not_reported_by_a_stop_in_the_first_epoch():
+    def run_script():
+        optimizer = optim.SGD((model := build_model()).parameters())
+        scheduler = lr_scheduler.StepLR(optimizer, 1)
+        with Trainer(model, optimizer, state={"schedule": scheduler}) as trainer:
+            for _ in trainer.iterate_batches(range(4)):
+                trainer.step()
+            scheduler.step()
+
+    (client := RecordingClient({2: "preemption"})).run_script(run_script)
+    assert len(client.steps) == 4 and not client.list_warnings()
+
+
 class AdvancingClient(RecordingClient):
     """Every published value is the index of its step."""
 

@@ -83,7 +83,11 @@ def train_loop(tmp_path, monkeypatch, client_type, setup, value, update):
     [
         ("hidden = torch.zeros(9000)", "hidden.sum()", "hidden = hidden + torch.rand(9000)"),
         ("model.cache = {}", "model.cache.get(0, logits).sum()", "model.cache[0] = logits + 1"),
-        ("ids = None", "ids.sum() if trainer.step_index else 0", "ids = np.full(9000, batch.item())"),
+        (
+            "ids = None",
+            "ids.sum() if trainer.step_index else 0",
+            "ids = np.full(9000, batch.item())",
+        ),
         ("seen = np.zeros(50_000)", "seen.sum()", "seen[1] += trainer.step_index == 4"),
     ],
     ids=["carried_tensor", "attribute", "new_array", "change_outside_the_sample"],

@@ -139,12 +139,6 @@ class RewindPlanner:
         steps.restrict(lambda step: step <= max_step, "the shards may hold a part of a batch")
         is_sequential = self._cluster.sequential_steps.is_required
         computing = {*successors, *(absent if is_sequential else ())}
-        call_stop_step = max((item.first_repeatable_step for item in survivors.values()), default=0)
-        if computing:
-            first_step = min(call_stop_step, self._cluster.retained_calls.first_step)
-            steps.restrict(
-                float(first_step).__le__, "a successor would repeat a call of all workers"
-            )
         records = _index_steps({member: item.record_steps for member, item in offers.items()})
         keepers = {index: records[index] for index in sorted(computing) if is_sequential}
         problem = next(filter(None, (item.record_problem for item in survivors.values())), None)
@@ -155,6 +149,10 @@ class RewindPlanner:
             version = max((item.optimizer_version for item in survivors.values()), default=math.inf)
             obstacle = "no worker has the optimizers' state of a recorded step"
             steps.restrict(float(version).__le__, obstacle)
+        call_stop_step = max((item.first_repeatable_step for item in survivors.values()), default=0)
+        if computing:
+            first_step = float(min(call_stop_step, self._cluster.retained_calls.first_step))
+            steps.restrict(first_step.__le__, "a successor would repeat a call of all workers")
         if absent and not self._may_omit_workers(absent, request):
             return None
         step = max(steps.steps)

@@ -247,7 +247,8 @@ class Trainer:
             self._steps.restart_if_rolled_back()
         elif issubclass(error_type, Exception) and error_type is not JobEndedError:
             self._loop.restart_for_replay()
-        self._schedule.warn_of_unused_schedulers()
+        if error_type is None:  # A stop may precede the end of the first epoch.
+            self._schedule.warn_of_unused_schedulers()
 
     def iterate_batches(
         self, source: Callable[[int, int], T] | Iterable[T], epoch_count: float | None = None

@@ -160,9 +160,10 @@ class LoaderAdapter:
         states, attributes = self.generators.get_states(), self.components.get_attributes()
         return Cursor(epoch, 0, (), states, attributes, {}, self._get_state_between_passes())
 
-    def start_epoch(self, epoch: int) -> Cursor:
+    def start_epoch(self, epoch: int, first_weight_crcs: dict[str, int]) -> Cursor:
         """Call `set_epoch`, and return the cursor of the pass that starts now."""
         states, attributes = self.generators.get_states(), self.components.get_attributes()
+        attributes |= self.components.copy_changed_weights(first_weight_crcs)
         self._set_epoch(epoch)  # A loader's state_dict() may already start the pass.
         self.batch_count = estimate_length(self.loader)
         return Cursor(epoch, 0, (), states, attributes, {}, self._get_state_between_passes())

@@ -4,10 +4,12 @@ import contextlib
 import inspect
 import itertools
 import re
+import zlib
 from typing import Any
 
 import numpy as np
-from torch.utils.data import DataLoader, Dataset, IterableDataset, Sampler
+import torch
+from torch.utils.data import DataLoader, Dataset, IterableDataset, Sampler, WeightedRandomSampler
 
 from ltps.torch.restore.local_state import Stateful
 from ltps.torch.restore.random_state import (
@@ -19,6 +21,7 @@ from ltps.torch.restore.random_state import (
 
 MAX_SHUFFLED_LENGTH = 250_000
 """The order of a longer list would take too much of a worker's state."""
+WEIGHTS_SUFFIX = ":weights"
 _MAX_GENERATOR_COUNT = 256
 _MAX_COMPARED_COMPONENT_COUNT = 16
 _CHILD_NAMES = ("dataset", "sampler", "batch_sampler", "collate_fn", "transform")
@@ -87,6 +90,11 @@ class LoaderComponents:
             for name, value in _get_attributes(component).items()
             if _is_tracked(name, value)
         }
+        self._samplers = {
+            f"{path}{WEIGHTS_SUFFIX}": item
+            for path, item in components.items()
+            if isinstance(item, WeightedRandomSampler) and len(item.weights) <= MAX_SHUFFLED_LENGTH
+        }
         self._owners = dict(itertools.islice(components.items(), _MAX_COMPARED_COMPONENT_COUNT))
         self._unedited_values: dict[str, Any] = {}
         """Of each scalar that the script has set between two reads: its value before that."""
@@ -145,7 +153,22 @@ class LoaderComponents:
                 values[key] = permutation
         return values
 
+    def copy_changed_weights(self, first_crcs: dict[str, int]) -> dict[str, Any]:
+        """Return the samplers' weights that differ from `first_crcs`, to which this adds.
+
+        A resumed script builds a sampler before the variables with its weights are restored.
+        """
+        weights = {key: np.array(item.weights.tolist()) for key, item in self._samplers.items()}
+        return {
+            key: array
+            for key, array in weights.items()
+            if first_crcs.setdefault(key, crc := zlib.crc32(array.data)) != crc
+        }
+
     def set_attributes(self, values: dict[str, Any]) -> None:
+        for key, sampler in self._samplers.items():
+            if len(values.get(key, ())) == len(sampler.weights):
+                torch.as_tensor(sampler.weights).data.copy_(torch.from_numpy(values[key]))
         scalars = self._unedited_values | values
         self.set_script_attributes({key: scalars[key] for key in scalars.keys() - self._attributes})
         for key, (component, name, initial) in self._attributes.items():

@@ -10,7 +10,7 @@ from ltps.config.loading import ConfigError
 from ltps.torch.data.batch_digest import parse_digest
 from ltps.torch.data.batch_samples import parse_samples
 from ltps.torch.data.loader_adapter import LoaderAdapter
-from ltps.torch.data.loader_components import find_generators, list_components
+from ltps.torch.data.loader_components import WEIGHTS_SUFFIX, find_generators, list_components
 from ltps.torch.data.loader_cursor import Cursor, ReadRecord, SourceRead
 from ltps.torch.data.loader_kinds import find_distributed_sampler
 from ltps.torch.data.loader_processes import ProcessStates
@@ -154,7 +154,12 @@ def convert_position(
             if share is None:
                 raise _describe_change("cluster.worker_count", *counts, cursor)
             sample_count = share
-        cursor = Cursor(cursor.epoch, 0, (), cursor.start_states, cursor.start_attributes)
+        attributes = cursor.start_attributes
+        if attributes and position.partition[0] != partition[0]:
+            attributes = {
+                key: item for key, item in attributes.items() if WEIGHTS_SUFFIX not in key
+            }
+        cursor = Cursor(cursor.epoch, 0, (), cursor.start_states, attributes)
     batch_count, remainder = divmod(sample_count, new_size)
     if sample_count and adapter.can_resize_batches():
         sizes = _divide_samples(sample_count, new_size)

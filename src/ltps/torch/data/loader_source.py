@@ -64,6 +64,7 @@ class LoaderSource:
         """Of the loop ends after which the script drew random numbers, such as a file order."""
         self._draws = LoopDraws(self._max_log_entry_count)
         self._loop_generators: set[str] = set()
+        self._first_weight_crcs: dict[str, int] = {}
         self._history: History = ()
         """Of every pass that this run of the script has read, also for a replay or a sample."""
         self._last_passes: tuple[Cursor, ...] = ()
@@ -427,7 +428,7 @@ class LoaderSource:
         return has_state and self._saved_history is not None and not self._is_full_replay
 
     def _start_pass(self) -> EpochReader:
-        cursor = self._adapter.start_epoch(self._next_epoch)
+        cursor = self._adapter.start_epoch(self._next_epoch, self._first_weight_crcs)
         self._next_epoch += 1
         self._reader = EpochReader(self._adapter, cursor, self._partition[0], self._may_read_ahead)
         return self._reader

@@ -21,8 +21,17 @@ from ltps.torch.restore.object_graph import (
     ObjectGraph,
     Snapshot,
 )
-from ltps.torch.restore.object_kinds import Kind, get_address, get_name, is_atom, read_bytes
+from ltps.torch.restore.object_kinds import (
+    Kind,
+    get_address,
+    get_name,
+    is_atom,
+    is_progress_counter,
+    read_bytes,
+)
 
+PROGRESS_COUNTER = "progress counter"
+"""The `details` of such an object."""
 _ENTRY_BYTES = 160
 _MAX_LOCAL_TENSOR_BYTES = 1024
 """A step's record omits a larger temporary that only the variables of a loop's body refer to."""
@@ -187,6 +196,9 @@ class GraphEncoder:
             details = getattr(value, "maxlen", None) if isinstance(value, deque) else None
         elif kind in (Kind.DICT, Kind.OBJECT, Kind.SCOPE):
             content, details = self._encode_members(node, content or {})
+            details = (
+                PROGRESS_COUNTER if is_progress_counter(value) and not node.is_initial else details
+            )
         elif kind is Kind.CONSTANT:
             content = None
         if kind in (Kind.OPAQUE, Kind.ITERATOR) and not is_temporary and node.is_changed:

@@ -18,7 +18,7 @@ from torch.utils._pytree import tree_leaves
 from torch.utils.data import DataLoader
 
 from ltps.torch.model.remote_table import METADATA_FUNCTIONS
-from ltps.torch.restore.graph_encoding import Entry, SavedArray, compute_array_crc
+from ltps.torch.restore.graph_encoding import PROGRESS_COUNTER, Entry, SavedArray, compute_array_crc
 from ltps.torch.restore.object_graph import TRANSIENT, Node, ObjectGraph, Snapshot
 from ltps.torch.restore.object_kinds import (
     ABSENT,
@@ -30,6 +30,7 @@ from ltps.torch.restore.object_kinds import (
     get_name,
     get_native_base,
     is_atom,
+    is_progress_counter,
     read_bytes,
     read_members,
     write_member,
@@ -231,6 +232,10 @@ class GraphLoader:
             return self._objects[key]
         entry = Entry(*self._entries[key])
         if entry.kind == Kind.TRANSIENT:
+            return current
+        if entry.details == PROGRESS_COUNTER:  # The new process creates and closes its own.
+            if is_progress_counter(current):
+                write_member(current, "n", self._load_value(entry.content[0][1]))
             return current
         if entry.kind == Kind.INITIAL:
             if entry.path not in self._graph.initial_nodes:

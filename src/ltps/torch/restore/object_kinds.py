@@ -109,6 +109,8 @@ def get_kind(value: Any) -> Kind:
     kind = _get_class_kind(cls := type(value))
     if id(value) in transient_ids:
         return Kind.TRANSIENT
+    if kind is Kind.TRANSIENT and is_progress_counter(value):
+        return Kind.OBJECT
     if kind is Kind.CONSTANT:
         module = str(getattr(value, "__module__", ""))
         if module.partition(".")[0] in TRANSIENT_PACKAGES:
@@ -122,6 +124,13 @@ def get_kind(value: Any) -> Kind:
     if kind is Kind.ARRAY and not _has_plain_memory(value):
         return Kind.OPAQUE
     return Kind.TRANSIENT if kind is Kind.ITERATOR and describe_iterator(value) is None else kind
+
+
+def is_progress_counter(value: Any) -> bool:
+    """Return whether it is a tqdm bar that only the script advances. Its member is its count."""
+    module = sys.modules.get("tqdm.std")
+    is_bar = module is not None and issubclass(type(value), module.tqdm)
+    return is_bar and vars(value).get("iterable", ()) is None
 
 
 @_cache_by_class
@@ -205,6 +214,8 @@ def read_members(value: Any, kind: Kind) -> Any:
     members = object.__getattribute__(value, "__dict__") if type(value).__dictoffset__ else {}
     if isinstance(value, DataLoader):
         return {name: members.get(name) for name in ("dataset", "generator", "sampler")}
+    if "iterable" in members and is_progress_counter(value):
+        return {"n": members["n"]}
     if isinstance(value, type):
         return {name: item for name, item in members.items() if not name.startswith("__")}
     for name, slot in _list_slots(type(value)).items():

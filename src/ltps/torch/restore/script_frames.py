@@ -73,8 +73,16 @@ def find_pending_operand(frame: FrameType) -> str | None:
         return None
     loads = [item for item in earlier if item.opname.startswith("LOAD_") and item.positions]
     loads = [item for item in loads if (item.positions.lineno or 0) >= (end.positions.lineno or 0)]  # type: ignore[union-attr]
+    loads = [item for item in loads if not _is_within(item, call)]  # The call has consumed those.
     is_read = call.opname.startswith("CALL") and any(item.argval == end.argval for item in loads)
     return end.argval if is_read else None
+
+
+def _is_within(inner: dis.Instruction, outer: dis.Instruction) -> bool:
+    first, second = inner.positions, outer.positions
+    if not (first and second) or None in (*first, *second):
+        return False
+    return (first.lineno, first.col_offset) >= (second.lineno, second.col_offset)
 
 
 def _list_instructions(frame: FrameType) -> tuple[list[dis.Instruction], list[dis.Instruction]]:
