@@ -1,5 +1,6 @@
 import common
 import torch
+from accelerate.utils import gather_object
 from torch.nn.functional import cross_entropy
 from torch.utils.data import DataLoader
 
@@ -36,6 +37,7 @@ for epoch in range(4):
     with torch.no_grad():
         logits = torch.cat([accelerator.gather_for_metrics(model(ids)) for ids, _ in held_out])
     total = accelerator.reduce(torch.tensor(common.RANK + 1.0), "sum")
+    total += sum(gather_object([common.RANK + 1]))
     history.append([epoch, step, scheduler.get_last_lr(), logits.tolist(), total.item()])
 accelerator.wait_for_everyone()
 if not common.IS_REFERENCE:

@@ -118,7 +118,10 @@ class Trainer(transformers.Trainer):
 
     def _evaluate(self, *arguments: Any, **options: Any) -> Any:
         metrics = super()._evaluate(*arguments, **options)
-        self.accelerator.session.log_validation(metrics)
+        other_suffixes = "epoch", "_runtime", "_preparation_time", "per_second", "tokens_seen"
+        self.accelerator.session.log_validation(
+            {name: value for name, value in metrics.items() if not name.endswith(other_suffixes)}
+        )
         return metrics
 
     def _finalize_training(self, *arguments: Any, **options: Any) -> Any:
