@@ -106,10 +106,12 @@ def check_verdict(browser, directory, level: str, title: str) -> str:
 
 def test_first_screen_tells_a_rollbacks_pause_from_its_recomputation(browser, tmp_path):
     faults = [Fault("kill", "server:1", duration_s=2, delay_s=0.5)]
-    open_report(browser, tmp_path, simulate_job({"checkpoint.interval_s": 100}, faults=faults))
+    settings = {"checkpoint.interval_s": 100, "checkpoint.rewind": False}
+    open_report(browser, tmp_path, simulate_job(settings, faults=faults))
     text = check_verdict(browser, tmp_path, "good", "Good: no sign of biased training")
     assert re.search(
-        r"\d\d:\d\d:\d\d \S+: generation 2 resumed from step 0: lost server:1 "
+        r"\d\d:\d\d:\d\d \S+: generation 2 resumed from step 0: lost server:1; "
+        r"a rollback was needed: checkpoint.rewind is false "
         r"\([.\d]+ s lost: [.\d]+ s paused, and [.\d]+ s for \d+ steps recomputed\)",
         text,
     )
@@ -129,6 +131,8 @@ def test_bad_link_has_a_time_and_one_loss_figure(browser, tmp_path, expired_coun
     rules = [FaultRule(source="site:a", destination="server:2", drop=0.3)]
     settings = {"job.step_count": 80, "sync.step_deadline_ms": None, "transport.reroute": False}
     records = simulate_job(settings, rules=rules)
+    for record in records if expired_count else ():  # Only earlier releases may discard.
+        record.pop("dense_checksum", None)
     discard = GradientDiscarded(1, 2, 0, "expired", expired_count, {}, is_in_account=False)
     replaced = ("transport_counters", "server:2")
     next(r for r in records if (r["event"], r["node"]) == replaced).update(to_builtins(discard))

@@ -18,6 +18,7 @@ SETTINGS = {
     "cluster.sites": ["a", "b", "c"],
     "cluster.failure_timeout_s": 15,
     "checkpoint.interval_s": 3,
+    "checkpoint.rewind": False,
     "transport.encoding": "fp32",
     "transport.reroute": False,
     "logs.max_process_mb": 0.1,

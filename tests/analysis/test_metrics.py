@@ -16,6 +16,8 @@ from rich.console import Console
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from ltps.analysis.monitor import JobMonitor
+from ltps.analysis.report import build_report
+from ltps.analysis.summary_file import load_summary
 from tests.analysis.synthetic_job import SyntheticJob, create_loss_matrix, write_logs
 from tests.support.jobs import wait_until
 from tests.support.ports import find_free_tcp_port
@@ -113,3 +115,17 @@ def test_tensorboard_reads_the_scalars(metrics_url, tmp_path):
     assert evaluations[-1].value == pytest.approx(140 / 190)
     assert accumulator.Scalars("training/loss")[-1].value == pytest.approx(1 + 20 / 169)
     assert accumulator.Scalars("cluster/step_time_ms")[-1].value == 100
+
+
+def test_send_errors_are_counted_by_node(tmp_path):
+    job = SyntheticJob(step_count=20)
+    records = list(job.generate_records())
+    for record in (item for item in records if item["event"] == "transport_counters"):
+        record["send_error_count"] = round(record["monotonic"]) * int(record["node"][-1])
+    monitor = JobMonitor(job.get_config(), tmp_path, Console(file=io.StringIO()))
+    write_logs(tmp_path, records)
+    monitor.poll()
+    text = read_url(json.loads((tmp_path / "status.json").read_text())["metrics_url"])
+    monitor.close()
+    assert 'ltps_send_errors_total{node="server:4"} 8.0' in text
+    assert build_report(load_summary(tmp_path), False).send_error_count == 2 * sum(range(6))

@@ -99,7 +99,7 @@ def test_slow_worker_is_last(tmp_path, monkeypatch):
 def test_table_covers_the_last_steps_across_a_rollback(tmp_path, monkeypatch):
     monkeypatch.setattr("ltps.analysis.phases.table.MAX_STEP_COUNT", 25)
     fault = Fault("kill", "server:1", duration_s=1, delay_s=0.6)
-    records = simulate_job({"job.step_count": 20}, faults=[fault])
+    records = simulate_job({"job.step_count": 20, "checkpoint.rewind": False}, faults=[fault])
     keys = sorted({(r["generation"], r["step"]) for r in records if r["event"] == "worker_step"})
     assert keys[-25][0] < keys[-1][0]
     table = build_table(tmp_path, records)

@@ -40,7 +40,11 @@ SLOW_UPLINK = Scenario(
     # A message takes 0.4 s, so it has partly arrived when the step timer expires.
     rules=[FaultRule(source="worker:1", rate_mbit=10)],
 )
-KILLED_SERVER = Scenario(seed=1, faults=[Fault("kill", "server:1", delay_s=1.6)])
+KILLED_SERVER = Scenario(
+    seed=1,
+    config=create_config({"checkpoint.rewind": False}),
+    faults=[Fault("kill", "server:1", delay_s=1.6)],
+)
 DELAYED_WORKER = Scenario(
     seed=1,
     config=create_config(

@@ -19,6 +19,7 @@ SERVER_KILL = Fault("kill", "server:1", delay_s=0.4, trigger_event="checkpoint_s
 
 
 def run_job(settings, faults, **workload_options):
+    settings = settings | {"checkpoint.rewind": False}
     config = create_config({"sync.loss_limit": 0.5, "transport.error_correction": False} | settings)
     workload = WorkloadOptions(**workload_options)
     result = run_scenario(Scenario(0, config, workload, [FaultRule(drop=0.25)], faults))

@@ -151,7 +151,7 @@ def test_report_counts_a_rewind_as_a_pause(rewound_job):
     summary = summarize_records(rewound_job.records)
     report = build_report(summary, False)
     [incident] = [item for item in report.incidents if item.generation]
-    assert "continued from step 19 without a rollback: worker:2" in incident.description
+    assert "continued from step 19 without a rollback: lost worker:2" in incident.description
     times = [item["time"] for item in rewound_job.get_records("step_closed", hop="shard", shard=0)]
     expected_s = times[-1] - times[0] - (STEP_COUNT - 1) * (times[10] - times[9])
     assert report.lost_time_s == incident.lost_time_s == pytest.approx(expected_s, abs=0.1)

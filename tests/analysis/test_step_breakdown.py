@@ -105,10 +105,11 @@ def test_slow_link_between_servers(baseline):
     ],
     ids=lambda fault: f"{fault.kind}-{fault.target}",
 )
-def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault):
+@pytest.mark.parametrize("may_rewind", [False, True])
+def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault, may_rewind):
+    config = create_config(SETTINGS | {"checkpoint.rewind": may_rewind})
     results = [
-        run_scenario(Scenario(1, create_config(SETTINGS), WORKLOAD, faults=faults))
-        for faults in ([], [fault])
+        run_scenario(Scenario(1, config, WORKLOAD, faults=faults)) for faults in ([], [fault])
     ]
     end_times = [
         max((r["step"], r["time"]) for r in result.get_records("step_closed"))[1]
@@ -120,4 +121,7 @@ def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault):
     assert report.lost_time_s == pytest.approx(end_times[1] - end_times[0], abs=0.1)
     assert build_status(summary, [], is_alive=False).lost_time_s == report.lost_time_s
     recomputed_count = sum(incident.recomputed_step_count for incident in report.incidents)
-    assert recomputed_count == report.executed_step_count - report.step_count
+    undone_count = report.executed_step_count - report.step_count
+    assert (recomputed_count, report.rewound_step_count) == (
+        (0, undone_count) if may_rewind else (undone_count, 0)
+    )
