@@ -9,6 +9,7 @@ of 2 million parameters.
 """
 
 import json
+import signal
 import statistics
 import tempfile
 import time
@@ -68,10 +69,10 @@ def measure_steps(job: Job, step_count: int) -> str:
     )
 
 
-def measure_loss(job: Job, step: int) -> str:
-    """Kill a server after `step`, and wait until a later step is applied."""
+def measure_loss(job: Job, step: int, signal_number: int) -> str:
+    """Signal a server after `step`, and wait until a later step is applied."""
     step, start = job.wait_for_step(step)["step"], time.time()
-    job.signal_node("server:1")
+    job.signal_node("server:1", signal_number)
     started = job.wait_for_event("generation_started", generation=2)
     if not started["is_rewind"]:
         return f"rolled back after {started['time'] - start:.1f} s"
@@ -86,6 +87,7 @@ def run_benchmark(
     job_name: str,
     intervals: list[str],
     step_count: int = 96,
+    pause: Annotated[bool, typer.Option(help="Stop the server, like a lost host.")] = False,
     settings: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
 ) -> None:
     """Run the job once per interval. The loss is 7 steps after a multiple of 16."""
@@ -100,7 +102,8 @@ def run_benchmark(
             )
             job.wait_for_step(8)
             cost = measure_steps(job, step_count)
-            loss = measure_loss(job, (WARM_UP_STEP_COUNT + step_count + 15) // 16 * 16 + 6)
+            step = (WARM_UP_STEP_COUNT + step_count + 15) // 16 * 16 + 6
+            loss = measure_loss(job, step, signal.SIGSTOP if pause else signal.SIGKILL)
             print(f"interval {interval}: {cost}; {loss}", flush=True)
 
 
