@@ -185,8 +185,8 @@ def test_standbys_prefer_another_host_then_the_site_then_a_low_load():
     hosts = dict(zip(servers, "pqrsttu", strict=True))
     owners = [servers[index] for index in (0, 1, 2, 4, 6)]
     indexes = assign_standbys(owners, servers, hosts, {})
-    assert indexes == {0: 3, 1: 3, 2: 0, 3: 6, 4: 5}
+    assert indexes == {0: 3, 1: 3, 2: 3, 3: 6, 4: 5}
     assert assign_standbys(owners, servers, hosts, indexes) == indexes
     remaining = [server for server in servers if server.index != 5]
-    assert assign_standbys(owners, remaining, hosts, indexes) == indexes | {4: 1}
+    assert assign_standbys(owners, remaining, hosts, indexes) == indexes | {4: 0}
     assert assign_standbys(owners[:1], servers[:1], hosts, {}) == {}

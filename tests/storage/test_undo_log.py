@@ -105,3 +105,16 @@ def test_savepoints_are_limited_by_count_and_bytes(monkeypatch):
     assert list(states[0].undo_log.get_annotations()) == [5, 6]
     with pytest.raises(KeyError, match="no savepoint of version 4"):
         states[0].undo_log.restore_version(4)
+
+
+def test_snapshot_shares_before_images_only_while_most_of_their_rows_are_new():
+    states = train_states(create_states(1, test_moved_rows.MODEL), range(30))
+    add_savepoints(states, 30)
+    snapshot, store = states[0].take_snapshot(), states[0].stores["4"]
+    expected = snapshot.compute_checksum()
+    train_states(states, range(30, 90))
+    assert snapshot.compute_checksum() == expected
+    images = [item.columns.get("parameters") for item in store.before_images]
+    copies = [item["parameters"] for item in snapshot.stores["4"]._copies]
+    assert any(copy is image for copy in copies for image in images)
+    assert sum(map(len, copies)) <= 2 * store.row_count

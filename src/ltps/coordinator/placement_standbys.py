@@ -29,7 +29,8 @@ def assign_standbys(
 ) -> dict[int, int]:
     """Prefer another host, then the owner's site, then few shards and copies, then `previous`."""
     indexes, owned_counts = {}, Counter(peer.index for peer in owners)
-    loads = owned_counts + Counter(previous.values())
+    loads = Counter(previous.values())  # A shard with its undo log weighs as much as two copies.
+    loads.update({index: 2 * count for index, count in owned_counts.items()})
     for shard, owner in enumerate(owners):
         loads[previous.get(shard, -1)] -= 1
         costs = {

@@ -82,6 +82,7 @@ class ServerNode(SessionNode):
         self._early_messages: list[tuple[PeerId, Message]] = []
         self._source = RewindSource()
         self._layout: Layout | None = None
+        self._memory_check_time = 0.0
         self._standby_sender = standby.StandbySender(context, self._clock)
         self._standbys = standby.StandbyReceiver(context, self._clock)
         self._deliveries: dict[PeerId, Delivery] = {}
@@ -172,7 +173,8 @@ class ServerNode(SessionNode):
                 log.clear()
 
     def _handle_tick(self) -> None:
-        if self.data_plane:
+        if self.data_plane and self._clock.has_elapsed(self._memory_check_time, 0.5):
+            self._memory_check_time = self._clock.now
             self._limit_rewind_memory()
             self._update_standbys()
         timeout_s = _DOWNLOAD_TIMEOUT_COUNT * self._clock.failure_timeout_s

@@ -179,8 +179,6 @@ class StandbyCopy:
         for _ in range(2):
             if self._pieces and (len(self._ends) >= _OFFERED_ROUND_COUNT or not self._has_all_rows):
                 self._apply_piece()
-        while len(self._ends) > _OFFERED_ROUND_COUNT:
-            self._apply_piece()
 
     def get_histories(self, generation: int) -> dict[int, VersionHistory]:
         """Return that of each version of `generation` that the copy can take."""

@@ -48,12 +48,13 @@ class RowStore:
 
         `names` are the columns that change; all by default.
         """
+        columns = {}
         if self.before_images is not None and len(rows):
             columns = {name: take_rows(self.columns[name], rows) for name in names or self.columns}
             self.before_images.append(BeforeImage(rows, columns))
         if self.snapshots or self.trackers:
             for snapshot in self.snapshots:
-                snapshot.preserve_rows(rows)
+                snapshot.preserve_rows(rows, columns)
             for changes in self.trackers:
                 changes.add_rows(rows, self.row_count)
 
@@ -107,8 +108,8 @@ class StoreChanges:
 class StoreSnapshot:
     """A copy-on-write view: the store saves a row here before it first modifies that row.
 
-    Taking a snapshot therefore does not stall the step loop, and it holds at most one copy of the
-    rows that changed during its lifetime.
+    Taking a snapshot therefore does not stall the step loop, and it holds at most twice the size
+    of the rows that changed during its lifetime.
     """
 
     def __init__(self, store: RowStore) -> None:
@@ -126,14 +127,19 @@ class StoreSnapshot:
     def get_row_size(self) -> int:
         return _sum_row_sizes(self.templates)
 
-    def preserve_rows(self, rows: Ids) -> None:
-        rows = rows[rows < self.row_count]
-        rows = rows[self._copy_numbers[rows] == 0]
-        if len(rows):
-            columns, number = self._store.columns, self._first_numbers[-1]
-            self._copies.append({name: take_rows(columns[name], rows) for name in self.templates})
-            self._first_numbers.append(number + len(rows))
-            self._copy_numbers[rows] = np.arange(number, number + len(rows))
+    def preserve_rows(self, rows: Ids, image: dict[str, np.ndarray]) -> None:
+        """`image` has `rows` of some columns. It is shared if at least half of it is needed."""
+        indices = np.flatnonzero(rows < self.row_count)
+        indices = indices[self._copy_numbers[rows[indices]] == 0]
+        if not len(indices):
+            return
+        if not image or 2 * len(indices) < len(rows):
+            rows, indices, image = rows[indices], np.arange(len(indices)), {}
+        columns, number = self._store.columns, self._first_numbers[-1]
+        copies = {name: take_rows(columns[name], rows) for name in self.templates.keys() - image}
+        self._copies.append(copies | image)
+        self._first_numbers.append(number + len(rows))
+        self._copy_numbers[rows[indices]] = number + indices
 
     def read_rows(self, name: str, rows: Ids) -> np.ndarray:
         """Return `rows` of a column, as of the snapshot."""
