@@ -50,7 +50,8 @@ class HostCluster:
     def inject_fault(self, fault: str) -> float:
         """Return its time, once the job trains again."""
         role, _, scope = fault.partition("-")
-        process = self.job.get_process("server:1" if role == "server" else "worker:1")
+        owner = self.job.read_events("step_closed", hop="shard", shard=1)[-1]["node"]
+        process = self.job.get_process(owner if role == "server" else "worker:1")
         if role == "relay":
             directory = str(Path(process["data_directory"]).parent)
             process = self.job.read_events("process_started", data_directory=directory)[-1]

@@ -5,6 +5,7 @@ applies to a process that has exited or been replaced, and to a worker that left
 """
 
 import functools
+import math
 from collections import Counter, deque
 
 from ltps.control import messages
@@ -70,6 +71,8 @@ class Membership:
         """The latest of each waiting process, with its time."""
         self._arrival_times: dict[messages.Slot, float] = {}
         """When each slot last registered."""
+        self._relay_end_times: dict[PeerId | None, float] = {}
+        """When each relay lost its last worker, upon which it exits and ends its spares."""
         self._notified_hosts: set[str] = set()
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
         self._by_slot: dict[messages.Slot, Member] = {}
@@ -234,6 +237,9 @@ class Membership:
                 self._log_loss(member, reason)
             self._fenced_slots[member.slot] = peer_id
             self._remove_member(member)
+            relay_id, workers = member.peer.relay_id, self._by_role["worker"].values()
+            if relay_id and all(item.peer.relay_id != relay_id for item in workers):
+                self._relay_end_times[relay_id] = self._clock.now
 
     def exclude_server(self, member: Member, exclusion: messages.Exclusion) -> None:
         member.exclusion = exclusion
@@ -260,7 +266,8 @@ class Membership:
         self._waiting = {
             peer_id: registration
             for peer_id, registration in waiting
-            if not self._admit_process(peer_id, registration)
+            if self._is_failing_spare(peer_id, registration)
+            or not self._admit_process(peer_id, registration)
         }
         # A process that is still running must remain addressable to learn of its eviction.
         for peer_id, last_heard in list(self._exited.items()):
@@ -268,6 +275,16 @@ class Membership:
                 del self._exited[peer_id]
                 self._network.remove_peer(peer_id)
         self._send_peer_lists()
+
+    def _is_failing_spare(self, peer_id: PeerId, registration: messages.Register) -> bool:
+        """A spare is often lost with the worker that it would replace: with its host or relay."""
+        if registration.slot.role != "worker" or peer_id in self.eviction_reasons:
+            return False
+        arrival_time = self._arrival_times[registration.slot]
+        heard_time = max(arrival_time, self._spare_heartbeats.get(peer_id, (arrival_time,))[0])
+        end_time = self._relay_end_times.get(registration.relay_id, -math.inf)
+        is_relay_ending = arrival_time < end_time and not self._clock.has_elapsed(end_time, 0.5)
+        return is_relay_ending or self._clock.has_elapsed(heard_time, 0.5)
 
     def _is_detector_reliable(self) -> bool:
         return self._contact_since is not None and self._clock.has_elapsed(self._contact_since)
