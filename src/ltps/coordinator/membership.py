@@ -374,11 +374,18 @@ class Membership:
                 return index
         return None
 
+    def _has_all_workers(self) -> bool:
+        holders = self._by_role["worker"].values()
+        is_full = len(holders) == self._context.config.cluster.worker_count
+        return is_full and all(member.is_responsive for member in holders)
+
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role
         # Running processes keep their indexes, so they must be given time to register first.
         if self.is_incomplete() and role != "launcher":
             return None
+        if role == "worker" and self._has_all_workers():
+            return None  # The search below would take a millisecond per spare and update.
 
         # A DataLoader binds a partition to an index, but only the configuration to a site.
         scope = self._context.config.data.scope if role == "worker" else "global"
