@@ -1,16 +1,19 @@
 """Planned moves of workers to spares. Hosts 0-2 have two workers each, and hosts 3-5 two spares."""
 
+import dataclasses
 import random
 from collections import defaultdict
 
 import pytest
 
+from ltps.coordinator import slow_workers, worker_moves
 from ltps.coordinator.worker_moves import _Stage
 from ltps.exchange.assignment import ExitCode
 from ltps.link.transport.faults_file import FaultRule
-from ltps.simulation import Fault, Scenario, Simulation
+from ltps.simulation import Fault, Scenario, Simulation, generate_scenario
 from ltps.simulation.scenario import create_config
 from ltps.simulation.workload import WorkloadOptions
+from ltps.worker import speed
 
 WORKER_COUNT, STEP_COUNT = 6, 60
 SLOW_HOST, SPARE_HOST = "host-1", "host-4"
@@ -128,3 +131,120 @@ def test_slow_host_moves_in_one_step_without_a_pause(is_sequential, has_relays):
 def test_kill_during_a_move_leaves_one_reader_per_step(victim, phase, is_sequential):
     seed = PHASES.index(phase) + len(victim) + is_sequential
     check_result(run_with_kill(seed, victim, phase, is_sequential))
+
+
+@pytest.mark.parametrize("victim", ["other", "source_relay", "successor_relay", "server"])
+def test_kill_of_a_third_process_during_a_move(victim):
+    check_result(run_with_kill(len(victim), victim, "planned", is_sequential=True))
+
+
+@pytest.mark.parametrize("kind", ["kill", "metadata_loss"])
+def test_spare_takes_no_running_workers_index_from_a_new_leader(kind):
+    for seed in range(3):
+        simulation = create_simulation(seed, {"job.step_count": 30}, True, lambda *_: 0.05)
+        simulation.run_until_version(10)
+        simulation.faults.inject_fault(Fault(kind, "coordinator"))
+        check_result(result := simulation.run(), 30)
+        assert len(result.get_records("generation_started")) == 1
+
+
+@pytest.mark.parametrize(
+    "settings", [{"data.scope": "worker"}, {"cluster.move_slow_workers": False}]
+)
+def test_no_move_without_permission(settings):
+    check_result(result := create_simulation(0, settings | {"job.step_count": 40}).run(), 40)
+    assert not result.get_records("worker_moved") + result.get_records("worker_move_cancelled")
+
+
+def test_worker_stays_if_its_sites_only_spare_host_was_slower():
+    times = {SLOW_HOST: 0.15, SPARE_HOST: 0.1}
+    simulation = create_simulation(
+        0, {"job.step_count": 120}, get_script_time=lambda host, *_: times.get(host, 0.05)
+    )
+    check_result(result := simulation.run(), 120)
+    assert [item["target_host"] for item in result.get_records("worker_moved")] == [SPARE_HOST] * 2
+
+
+def test_spare_with_a_slow_probe_is_not_chosen():
+    simulation = create_simulation(0, {"job.step_count": 40})
+    simulation.run_until_version(4)
+    for slot in simulation.cluster.select_slots("worker")[WORKER_COUNT:]:
+        duration_s = 0.1 if slot.host.host_id == SPARE_HOST else 0.02
+        for time in range(6):
+            slot.process.node.control.probe_times.add_sample(duration_s, time)
+    check_result(result := simulation.run(), 40)
+    assert not result.get_records("worker_moved")
+
+
+def test_expensive_partition_moves_ever_more_rarely():
+    simulation = create_simulation(
+        0, {"job.step_count": 200}, get_script_time=None, lag_factors={2: 3}
+    )
+    workload = simulation.oracle.workload
+    workload.options = dataclasses.replace(workload.options, get_script_time=None)
+    check_result(result := simulation.run(), 200)
+    assert 1 <= len(result.get_records("worker_moved", name="worker:2")) <= 3
+
+
+@pytest.mark.parametrize(
+    ("node", "settings", "expected_names", "expected_error"),
+    [
+        ("worker:4", {}, ["worker:4"], None),
+        ("worker:4", {"data.scope": "worker"}, [], 'since data.scope = "worker"'),
+        ("worker:9", {}, [], "no running worker:9"),
+        ("host-2", {"cluster.server_count": 2}, ["worker:4", "worker:5"], None),
+    ],
+)
+def test_drain_moves_workers(node, settings, expected_names, expected_error):
+    simulation = create_simulation(0, settings, get_script_time=lambda *_: 0.05)
+    simulation.run_until_version(15)
+    client = simulation.cluster.select_slots("launcher")[0].process.node
+    client.request_drain(node)
+    check_result(result := simulation.run())
+    assert sorted(item["name"] for item in result.get_records("worker_moved")) == expected_names
+    if expected_error:
+        assert expected_error in client.drain_result.error
+    else:
+        assert (client.drain_result.servers, client.drain_result.error) == (expected_names, None)
+
+
+def test_move_is_cancelled_if_the_source_has_no_data_for_its_step():
+    simulation = create_simulation(0, {"job.step_count": None}, stop_steps=(60, 60, 60, 13, 60, 60))
+    result = simulation.run()
+    assert result.violations == []
+    assert "worker:3" in [item["name"] for item in result.get_records("worker_move_cancelled")]
+    assert len(result.get_records("generation_started")) == 1
+
+
+def test_hops_forget_the_processes_of_earlier_moves(monkeypatch):
+    monkeypatch.setattr(slow_workers, "_MEMORY_STEP_COUNT", 1)
+    monkeypatch.setattr(slow_workers, "_BACKOFF_STEP_COUNT", 0)
+    simulation = create_simulation(
+        0,
+        {"job.step_count": 200},
+        get_script_time=lambda host, *_: 0.2 if host in (SLOW_HOST, SPARE_HOST) else 0.05,
+    )
+    simulation.run_until_version(150)
+    plane = simulation.cluster.select_slots("server:1")[0].process.node.data_plane
+    assert sum(item["event"] == "worker_moved" for item in simulation.records) >= 10
+    assert len(list(plane._aggregator.roster.iterate_members())) <= 6
+
+
+def test_frequent_moves_among_random_faults(monkeypatch):
+    monkeypatch.setattr(speed, "_WINDOW_S", 0.1)
+    monkeypatch.setattr(slow_workers, "_MEMORY_STEP_COUNT", 1)
+    monkeypatch.setattr(worker_moves, "_MIN_REMAINING_STEP_COUNT", 0)
+    move_count = 0
+    for seed in range(12):
+        scenario = generate_scenario(seed, seed % 2 == 0)
+
+        def get_script_time(host, _, step, seed=seed):
+            return 0.15 if random.Random(f"{seed} {host} {step // 15}").random() < 0.35 else 0.05
+
+        workload = dataclasses.replace(scenario.workload, get_script_time=get_script_time)
+        spare_count = 2 * len(scenario.config.cluster.sites)
+        scenario = dataclasses.replace(scenario, workload=workload, spare_host_count=spare_count)
+        result = Simulation(scenario).run()
+        assert result.violations == [], seed
+        move_count += len(result.get_records("worker_moved"))
+    assert move_count >= 3

@@ -203,6 +203,11 @@ def describe_incident(event: object, node: str) -> str | None:
             return f"the handover of shard {event.shard} was cancelled: {event.reason}"
         case control_events.StandbyCopyChanged(step=None):
             return f"{node} lacks the memory for the standby copy of shard {event.shard}"
+        case control_events.WorkerMoved():
+            hosts = f"from host {event.source_host} to {event.target_host}"
+            return f"{event.name} moved {hosts} at step {event.step}: {event.reason}"
+        case control_events.WorkerMoveCancelled():
+            return f"the move of {event.name} to host {event.target_host} failed: {event.reason}"
         case control_events.DrainStarted():
             return f"draining {event.name}"
         case control_events.ServerDrained():

@@ -191,6 +191,9 @@ class Membership:
             self.has_job_started = self._is_successor = True
         # A launcher may learn the outcome of a short job without ever having seen a step.
         self._is_successor |= registration.job_outcome is not None
+        # A spare that an earlier leader kept waiting may precede the workers that have indexes.
+        is_waiting = registration.slot.role == "worker" and registration.index is None
+        self._is_successor |= is_waiting and registration.session_number > 1
         if registration.server_status:
             for peer_id in registration.server_status.fenced:
                 self.evict_process(peer_id, "fenced by an earlier coordinator")

@@ -210,13 +210,19 @@ class WorkerMover:
             if host_move.stage >= _Stage.PLANNING and not self._is_lost(move.source):
                 self._send_order(move.source, messages.MoveCancelled(generation.number))
 
+    def _can_join(self, successor: Member, generation: RunningGeneration) -> bool:
+        """A path with a smaller MTU would end the generation."""
+        is_probed = successor.count_probed_servers() >= len(generation.servers)
+        has_mtu = is_probed and successor.chunk_size >= generation.placement.chunk_size
+        return has_mtu and self._cluster.connectivity.can_join(successor, generation.servers)
+
     def _advance_stage(
         self, generation: RunningGeneration, host_move: _HostMove, is_placement_changing: bool
     ) -> None:
         number, stage, order = generation.number, host_move.stage, messages.MoveOrder(0)
         members = [move.successor for move in host_move.moves]
         if stage == _Stage.PREPARING and generation.is_complete():
-            if not all(self._cluster.connectivity.can_join(m, generation.servers) for m in members):
+            if not all(self._can_join(member, generation) for member in members):
                 return
             host_move.is_sequential = self._cluster.sequential_steps.is_required
             order = messages.SuccessorAdmitted(number, self._cluster.sequential_steps.required_step)

@@ -264,7 +264,8 @@ class Trainer:
         """
         self._join_job()
         self._schedule.begin_loop()
-        self._validation.begin_pause()
+        if not (self._steps.start and self._steps.start.preview):  # No step waits for a spare.
+            self._validation.begin_pause()
         self._validation.end_eager_passes()
         if isinstance(source, Iterable) and self._data_scope != "worker":
             self._data_scope = "worker"
