@@ -37,46 +37,40 @@ def finish_job(jobs, job):
     return job.load_model()
 
 
-def drain_worker(job, name):
-    """Repeat the command until the spare has started."""
+def drain_worker(job, name, expected_text):
+    """Repeat the command while the spare starts. Return its exit code."""
 
     def run_command():
         result = run_ltps("drain", job.output_directory, name, expected_exit_code=None)
-        return None if "too few spare workers" in result.stderr else result
+        assert result.returncode in (0, 1), result.stderr
+        return result if expected_text in result.stdout + result.stderr else None
 
-    return wait_until(run_command)
-
-
-@pytest.fixture(scope="module", params=["function", "loader"])
-def reference(request, tmp_path_factory):
-    with JobRunner(tmp_path_factory.mktemp("reference")) as jobs:
-        return request.param, finish_job(jobs, start_cluster(jobs, request.param)[0])
+    return wait_until(run_command).returncode
 
 
-def test_slow_host_moves_and_the_model_keeps_its_bits(jobs, reference):
-    kind, expected = reference
+def train_reference(directory, kind):
+    with JobRunner(directory) as jobs:
+        return finish_job(jobs, start_cluster(jobs, kind)[0])
+
+
+@pytest.mark.parametrize("kind", ["function", "loader"])
+def test_slow_host_moves_and_the_model_keeps_its_bits(jobs, tmp_path, kind):
     job, job_file = start_cluster(jobs, kind, {"IS_SLOW_HOST": "1"})
     jobs.start_node(job_file, "spare", worker_count=2)
     steps = {job.wait_for_event("worker_moved", name=f"worker:{i}")["step"] for i in (2, 3)}
     assert len(steps) == 1
-    np.testing.assert_equal(finish_job(jobs, job), expected)
+    np.testing.assert_equal(finish_job(jobs, job), train_reference(tmp_path / "reference", kind))
+    assert job.get_report()["worker_move_count"] == len(job.read_events("worker_moved"))
 
 
-def test_command_drains_a_worker(jobs, reference):
-    kind, expected = reference
-    job, job_file = start_cluster(jobs, kind, **{"cluster.move_slow_workers": False})
+def test_drain_survives_a_failing_spare_and_changes_only_rounding(jobs, tmp_path):
+    job, job_file = start_cluster(jobs, "loader", **{"cluster.move_slow_workers": False})
+    jobs.start_node(job_file, "broken", worker_count=1, environment={"IS_BROKEN_HOST": "1"})
+    assert drain_worker(job, "worker:0", "this host lacks the data") == 1
     jobs.start_node(job_file, "spare", worker_count=1)
-    assert drain_worker(job, "worker:0").stdout == "drained worker:0\n"
+    assert drain_worker(job, "worker:0", "drained worker:0") == 0
+    actual, expected = finish_job(jobs, job), train_reference(tmp_path / "reference", "loader")
     assert [event["name"] for event in job.read_events("worker_moved")] == ["worker:0"]
-    for name, values in finish_job(jobs, job).items():
+    assert not job.read_events("node_lost")
+    for name, values in actual.items():
         np.testing.assert_allclose(values, expected[name], atol=1e-4)
-
-
-def test_failing_spare_leaves_the_worker_in_place(jobs):
-    job, job_file = start_cluster(jobs, "function", **{"cluster.move_slow_workers": False})
-    jobs.start_node(job_file, "spare", worker_count=1, environment={"IS_BROKEN_HOST": "1"})
-    result = drain_worker(job, "worker:3")
-    assert result.returncode == 1
-    assert "this host lacks the data" in result.stderr
-    finish_job(jobs, job)
-    assert not job.read_events("worker_moved") + job.read_events("node_lost")

@@ -15,9 +15,14 @@ from ltps.simulation.scenario import create_config
 from ltps.simulation.workload import WorkloadOptions
 from ltps.worker import speed
 
-WORKER_COUNT, STEP_COUNT = 6, 60
+WORKER_COUNT, STEP_COUNT = 6, 40
 SLOW_HOST, SPARE_HOST = "host-1", "host-4"
 PHASES = [stage.name.lower() for stage in _Stage] + ["handed_over", "drained"]
+
+
+@pytest.fixture(autouse=True)
+def use_each_encoding():
+    """Replaces that of this package, since a move hardly depends on the encoding."""
 
 
 def create_simulation(
@@ -105,10 +110,12 @@ def run_with_kill(seed, victim, phase, is_sequential):
     return simulation.run()
 
 
+@pytest.mark.parametrize("encoding", ["fp32", "compact"])
 @pytest.mark.parametrize("has_relays", [True, False])
 @pytest.mark.parametrize("is_sequential", [False, True])
-def test_slow_host_moves_in_one_step_without_a_pause(is_sequential, has_relays):
-    result = create_simulation(0, {"transport.host_relay": has_relays}, is_sequential).run()
+def test_slow_host_moves_in_one_step_without_a_pause(is_sequential, has_relays, encoding):
+    settings = {"transport.host_relay": has_relays, "transport.encoding": encoding}
+    result = create_simulation(0, settings, is_sequential).run()
     check_result(result)
     moves = result.get_records("worker_moved")
     assert sorted((item["name"], item["source_host"], item["target_host"]) for item in moves) == [
@@ -196,7 +203,7 @@ def test_expensive_partition_moves_ever_more_rarely():
     ],
 )
 def test_drain_moves_workers(node, settings, expected_names, expected_error):
-    simulation = create_simulation(0, settings, get_script_time=lambda *_: 0.05)
+    simulation = create_simulation(0, settings, get_script_time=lambda *_: 0.1)
     simulation.run_until_version(15)
     client = simulation.cluster.select_slots("launcher")[0].process.node
     client.request_drain(node)

@@ -203,9 +203,9 @@ def describe_incident(event: object, node: str) -> str | None:
             return f"the handover of shard {event.shard} was cancelled: {event.reason}"
         case control_events.StandbyCopyChanged(step=None):
             return f"{node} lacks the memory for the standby copy of shard {event.shard}"
-        case control_events.WorkerMoved():
+        case control_events.WorkerMoved(reason=control_events.DRAIN_REASON):  # Others are frequent.
             hosts = f"from host {event.source_host} to {event.target_host}"
-            return f"{event.name} moved {hosts} at step {event.step}: {event.reason}"
+            return f"{event.name} moved {hosts} at step {event.step}"
         case control_events.WorkerMoveCancelled():
             return f"the move of {event.name} to host {event.target_host} failed: {event.reason}"
         case control_events.DrainStarted():

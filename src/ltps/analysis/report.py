@@ -109,6 +109,7 @@ class JobReport(msgspec.Struct):
     """Applied again after rewinds, from gradients that the surviving workers resent."""
     rewind_count: int
     rollback_count: int
+    worker_move_count: int
     lost_time_s: float
     """The cost of all incidents."""
     validation_time_s: float
@@ -227,6 +228,7 @@ def build_report(
         rewound_step_count=count_rewound_steps(summary),
         rewind_count=summary.count_rewinds(),
         rollback_count=summary.count_rollbacks(),
+        worker_move_count=summary.worker_move_count,
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         validation_time_s=summary.pauses.total_s,
         step_breakdown=breakdown,

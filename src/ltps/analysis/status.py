@@ -85,6 +85,7 @@ class JobStatus(msgspec.Struct):
     """Recoveries from memory, without a rollback."""
     rollback_count: int = 0
     """Recoveries from a checkpoint after a failure. Their incidents say why."""
+    worker_move_count: int = 0
 
     @property
     def is_active(self) -> bool:
@@ -304,6 +305,7 @@ def build_status(summary: JobSummary, findings: list[BiasFinding], is_alive: boo
         lost_time_s=sum(incident.lost_time_s or 0 for incident in incidents),
         recomputed_step_count=count_recomputed_steps(summary),
         rewind_count=summary.count_rewinds(),
+        worker_move_count=summary.worker_move_count,
         rollback_count=summary.count_rollbacks(),
     )
 

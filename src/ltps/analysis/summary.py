@@ -73,6 +73,7 @@ MIN_SLOW_STEP_MS = 500
 class JobSummary(LaunchSummary, msgspec.Struct):
     generation: int = -1
     generation_count: int = 0
+    worker_move_count: int = 0
     first_step: int = 0
     initial_step: int | None = None
     """The first step of the oldest logged generation."""
@@ -380,6 +381,8 @@ class JobSummary(LaunchSummary, msgspec.Struct):
                 if event.name in self.lost_nodes:
                     self.lost_nodes.remove(event.name)
                     self.add_incident(header.time, f"{event.name} rejoined")
+            case control_events.WorkerMoved():
+                self.worker_move_count += 1
             case ReadersChanged():
                 was_waiting = self.describe_wait()
                 self.data.add_readers(event)

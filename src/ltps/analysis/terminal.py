@@ -206,6 +206,8 @@ def render_summary(report: JobReport) -> RenderableType:
         fields += [("Missing fraction", Columns(shards, padding=(0, 3))), ("Gradients", gradients)]
     fields.append(("Loss bursts", "\n".join(report.verdict.notes)))
     fields.append(("Effect of loss", report.verdict.loss_effect or ""))
+    if report.worker_move_count:
+        fields.append(("Spares", f"took over from a worker {report.worker_move_count} times"))
     if report.validation_time_s >= 1:
         fields.append(("Validation", format_seconds(report.validation_time_s)))
     if report.lost_time_s or report.recomputed_step_count:

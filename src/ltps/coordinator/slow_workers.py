@@ -80,6 +80,9 @@ class MovePolicy:
         ratio = 1 + (ratio - 1) * math.exp(-max(self.step - step, 0) / _MEMORY_STEP_COUNT)
         return max(ratio, spare.probe_s / self._fastest_probe_s / _PROBE_TOLERANCE)
 
+    def omit_failed_hosts(self, spares: list[Spare]) -> list[Spare]:
+        return [s for s in spares if not self.failed_hosts.is_blocked(s.slot.host_id, self.step)]
+
     def select_spares(
         self, workers: list[Member], spares: Collection[Spare], max_ratio: float = math.inf
     ) -> Pairs:
@@ -129,7 +132,7 @@ class MovePolicy:
         self._end_trials(times)
         if self._cluster.clock.now < self._next_move_time:
             return None
-        spares = [s for s in spares if not self.failed_hosts.is_blocked(s.slot.host_id, self.step)]
+        spares = self.omit_failed_hosts(spares)
         slow_hosts: dict[tuple[str, str], list[Member]] = {}
         for member in sorted(times, key=times.__getitem__, reverse=True):
             if times[member] < max(_SLOW_RATIO * median_s, median_s + _MIN_GAIN_S):

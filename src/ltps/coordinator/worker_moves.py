@@ -17,7 +17,7 @@ from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.generation import MOVE_REASON, RunningGeneration
 from ltps.coordinator.member import Member, Spare
 from ltps.coordinator.slow_workers import MovePolicy, Pairs, get_host_key
-from ltps.logs.control_events import WorkerMoveCancelled, WorkerMoved
+from ltps.logs.control_events import DRAIN_REASON, WorkerMoveCancelled, WorkerMoved
 
 _LEAD_STEP_COUNT = 2
 """From the newest version to the held step. The successor announces its rows meanwhile."""
@@ -334,8 +334,10 @@ class WorkerMover:
         first, error = sources[0], self._find_problem()
         if any(self._is_lost(item) or item.finish for item in sources):
             error = "it was lost, or has no data left"
-        if error is None and (pairs := self._policy.select_spares(sources, spares)):
-            self._add_host_move(pairs, "it was drained")
+        policy = self._policy
+        pairs = policy.select_spares(sources, policy.omit_failed_hosts(spares))
+        if error is None and (pairs := pairs or policy.select_spares(sources, spares)):
+            self._add_host_move(pairs, DRAIN_REASON)
         elif error or (
             not self._host_moves
             and self._clock.has_elapsed(self._requests[first], _SPARE_TIMEOUT_COUNT)

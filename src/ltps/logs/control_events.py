@@ -266,6 +266,9 @@ class TrainingScriptChanged(Event, tag="training_script_changed"):
     best_step: int
 
 
+DRAIN_REASON = "it was drained"
+
+
 class WorkerMoved(Event, tag="worker_moved"):
     """From `step` on, a process on `target_host` computes the steps of worker `name`."""
 

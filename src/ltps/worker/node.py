@@ -435,7 +435,10 @@ class WorkerNode:
             self._steps.push_dense_views(views)
 
     def _is_flushed(self) -> bool:
-        return self.control.is_flushed(self._steps.step + 1)
+        version = self._steps.step + 1
+        has_residual = self.context.config.transport.encoding == "compact"
+        is_last = has_residual and self._move.is_handover_step(version)
+        return is_last or self.control.is_flushed(version)
 
     def push_gradient(
         self,
