@@ -269,7 +269,8 @@ class Hop(abc.ABC):
         read.stage, read.revision, read.reply_count = stage, plan.revision, read.reply_count + 1
         if is_final:
             plan.reads.remove(read)
-        priority = priorities.FINAL_REPLY_PRIORITY if is_final else priorities.EARLY_REPLY_PRIORITY
+        is_early = stage < Stage.UPDATED
+        priority = priorities.EARLY_REPLY_PRIORITY if is_early else priorities.FINAL_REPLY_PRIORITY
         content = (
             plan.encoded_rows.gather_rows(positions)
             if self._is_rounding

@@ -75,9 +75,13 @@ class OwnedRows:
         if plan.step > self.version and self._find_private_rows(plan, read.positions, 1).any():
             return
         positions = read.positions.compress(plan.revisions[read.positions] == 0)
-        if self._mover.find_arriving_rows(plan, positions, self._updater.home_step).any():
+        is_arriving = self._mover.find_arriving_rows(plan, positions, self._updater.home_step)
+        positions, departed_rows = self._mover.read_departed_rows(plan, positions[~is_arriving])
+        if is_arriving.any():  # The other rows travel meanwhile.
+            if read.stage < Stage.UPDATED:
+                self._load_rows(plan, positions)
+                self._send_reply(plan, read, Stage.UPDATED, self.version)
             return
-        positions, departed_rows = self._mover.read_departed_rows(plan, positions)
         if departed_rows is None:
             self._send_redirect(plan, read, self._updater.home_step)
             return

@@ -390,6 +390,7 @@ class Owner(Hop):
             self._has_reads = False
             self._rows.send_final_replies()
             return now
+        is_idle &= not current.held_updates
         if is_idle and known_step > self._rows.shared_version and self._rows.send_early_reply():
             return now
         return now if self._inbox.changed else self._scan_time

@@ -41,7 +41,9 @@ class Stage(enum.IntEnum):
     """It has a value unless an unapplied bucket is expected to change it."""
     SETTLED = 3
     """It has a value unless the previous step is expected to change it."""
-    FINAL = 4
+    UPDATED = 4
+    """It has its final value unless it is on its way to a new owner."""
+    FINAL = 5
 
 
 class Struct(msgspec.Struct, frozen=True, array_like=True):
