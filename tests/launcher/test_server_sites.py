@@ -87,7 +87,9 @@ def test_a_shard_returns_to_the_server_with_its_replica():
 
 @pytest.mark.parametrize("seed", range(2))
 def test_nodes_with_spares_keep_shards_in_their_homes_across_a_rollback(seed):
-    config = create_config({"cluster.server_count": 6, "job.step_count": 20})
+    config = create_config(
+        {"cluster.server_count": 6, "job.step_count": 20, "checkpoint.rewind": False}
+    )
     faults = [Fault("kill", "server:2", duration_s=0, delay_s=0.5)]
     result = run_scenario(Scenario(seed, config, faults=faults, has_fixed_indices=False))
     assert not result.violations
@@ -96,3 +98,16 @@ def test_nodes_with_spares_keep_shards_in_their_homes_across_a_rollback(seed):
     assert len(starts) == 2
     for start in starts:
         assert [sites[f"server:{index}"] for index in start["shard_servers"]] == SITES
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_shard_returns_from_its_standby_to_its_home_after_a_rewind(seed):
+    config = create_config({"cluster.server_count": 6, "job.step_count": 140})
+    faults = [Fault("kill", "server:2", duration_s=0, delay_s=0.5)]
+    result = run_scenario(Scenario(seed, config, faults=faults, has_fixed_indices=False))
+    assert not result.violations
+    sites = {item["name"]: item["node_site"] for item in result.get_records("node_joined")}
+    _, started = result.get_records("generation_started")
+    last = [started, *result.get_records("placement_changed")][-1]
+    assert started["is_rewind"]
+    assert [sites[f"server:{index}"] for index in last["shard_servers"]] == SITES
