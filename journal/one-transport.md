@@ -66,3 +66,36 @@ But among 21 senders, those that saw no overflow starve one that did, for up to 
 | After 0.5 s (chosen) | 19 ms | Below 3% | 8% |
 
 These results vary much with unrelated changes of timing. None meets the old link's figures for both, which is a known issue. The old link pooled losses over a site's senders; a flag beside the rate code could do that, and is untried.
+
+## Connections that never saw an empty queue
+
+The table above blamed the limit after an overflow. For jumbo frames that was wrong. A connection's base delay is its shortest sample, and each of 441 connections had only a few samples per step, all
+behind the standing queue. Their bases were too long by a median of 0.56 ms and a 90th percentile of 1.86 ms, in a queue of 2.1 ms. Setting the true bases by hand took the overflow from 8.4% to 0.2%.
+
+Virtual, seed 0, 256 KiB. Cells are the median round in ms and the overflow. Each row adds to the one above.
+
+| Change | 21 senders, MTU 1500, 10% loss | 21 senders, jumbo, 1 Gbit/s | The same, 2.5 Gbit/s | 512 senders, jumbo |
+|---|---|---|---|---|
+| Before | 19.3 | 233 / 8.4% | 13.4 / 5.6% | 288 / 19% |
+| A probe 15-90 ms after a burst measures the base | 15.3 (other seeds 18-25) | 231 / 0.8% | 12.3 / 1.1% | 300 / 15% |
+| Behind a long queue, a packet larger than the sender's share is followed by a pause | Not run alone | Not run alone | Not run alone | 245-264 / 8-11% |
+| 0.1 ms instead of 0.2 is added to the target for noise | 24.6 | 230 / 0.2% | 11.9 / 0.3% | |
+| The limit after an overflow follows the peak delay, not the mean, and is suspended while a sender lags (final) | 15.3 | 230 / 0.7% | 12.2 / 0.1% | 259 / 11% |
+| The old link's limits | 14.9 | 282 / 2% | 13.4 / 0.5% | 248 / 1% |
+
+The prediction of a packet's delay includes its own duration at the sender's rate, 50 ms among 512 senders. Each acknowledgment therefore released the next packet, whatever the queue: the rates added up to half of what was sent.
+
+What failed:
+
+- Leaving that duration out of the prediction altogether. Rates then rise only once per 180 ms, and 512 senders took 510 ms.
+- A random length of the pause (14% overflow), a lower gain for senders with few samples (9-10%), and a faster pull to the mean rate (9-11%; a gain of 0.3 also slowed the first step of two senders).
+- Discounting the delay of every lagging sender, not only of those with a limit: 3.5-5% overflow with jumbo frames.
+
+Without any limit after an overflow, the first column still takes 15.3-16.0 ms, so the limit no longer explains it. The 512 senders overflow mostly in a burst's first 10 ms. The old link scheduled them with grants, which this one lacks.
+
+## A lost tail, and probes in a full buffer
+
+On a clean path of 20 ms, a chunk that was lost three times in a row took a timeout and a round trip each time. A probe now follows the data on paths of over 5 ms, and the repair of a connection's last packet gets the parity for 25% loss: under 40 ms, as with the old link.
+
+Four senders overflowed the stock buffer of a receiver that blocked for 100 ms, in about 45 of 150 runs under load. Each sent 38 to 160 probes, which Linux charges 832 bytes each, and Linux keeps charging a quarter of the buffer for datagrams that were read.
+Copies of probes now count against the budget, which is 3/8 of the buffer instead of half. Senders that start later than the others can still exceed it for one round trip.

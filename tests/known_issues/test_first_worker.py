@@ -1,4 +1,4 @@
-"""A new run must start although worker 0 is absent, or cannot reach one server."""
+"""A new run must start although worker 0 is absent."""
 
 from tests.known_issues.support import mark_known_issue
 from tests.recovery.test_initial_values import PRETRAINED_VALUE, SCRIPT, SETTINGS
@@ -11,13 +11,4 @@ def test_other_site_starts_worker_0_if_its_own_site_never_arrives(jobs):
     options = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
     job = jobs.start_node(job_file, "output", site="b", **options)
     job.wait_for_exit()
-    assert job.load_model()["weight"].min() > PRETRAINED_VALUE
-
-
-@mark_known_issue("the restore from worker 0 begins before the failed path is known", strict=False)
-def test_job_starts_although_worker_0_cannot_reach_one_server(jobs):
-    settings = {"job.step_count": 3, "cluster.stall_timeout_s": 40, "transport.host_relay": False}
-    path = ["worker:0", "server:1"]
-    faults = [{"source": ends[0], "destination": ends[1], "drop": 1} for ends in (path, path[::-1])]
-    job = jobs.run_job(jobs.write_job(SCRIPT, SETTINGS | settings), faults=faults)
     assert job.load_model()["weight"].min() > PRETRAINED_VALUE

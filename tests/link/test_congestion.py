@@ -218,11 +218,11 @@ def run_wide_steps():
     return results, network.get_overflow_fraction()
 
 
-def test_short_bursts_of_many_senders_use_half_of_a_fast_link_with_a_short_queue():
+def test_short_bursts_of_many_senders_use_most_of_a_fast_link_with_a_short_queue():
     results, overflow_fraction = run_wide_steps()
-    assert summarize_rounds(results)["round_p50_ms"] < 10.7 / (1 - 0.1) / 0.5
-    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 43 / (1 - 0.1) / 0.5
-    assert overflow_fraction < 0.02
+    assert summarize_rounds(results)["round_p50_ms"] < 10.7 / (1 - 0.1) / 0.7
+    assert summarize_rounds(results, ROWS)["round_p50_ms"] < 43 / (1 - 0.1) / 0.8
+    assert overflow_fraction < 0.005
 
 
 def test_stalls_and_bursts_of_loss_leave_a_broadcast_fast():
@@ -345,14 +345,14 @@ def measure_jumbo_rounds(name):
     ("name", "max_round_ms", "max_overflow"),
     [
         ("site-link", 64 / (1 - 0.1) / 0.9, 0.005),
-        ("wide-site-link", 240 / 0.85, 0.15),
-        ("wide-step", 10.7 / 0.75, 0.1),
-        ("incast", 211 / 0.7, 0.25),
-        ("stock-incast", 211 / 0.7, 0.25),
+        ("wide-site-link", 240 / 0.85, 0.02),
+        ("wide-step", 10.7 / 0.8, 0.005),
+        ("incast", 211 / 0.78, 0.14),
+        ("stock-incast", 211 / 0.78, 0.14),
     ],
 )
 def test_jumbo_frames_fill_a_link(name, max_round_ms, max_overflow):
-    """tests/known_issues/test_short_queues.py has the targets that many senders miss."""
+    """tests/known_issues/test_short_queues.py has the targets that an incast misses."""
     round_ms, overflow_fraction = measure_jumbo_rounds(name)
     assert round_ms < max_round_ms
     assert overflow_fraction < max_overflow

@@ -179,13 +179,23 @@ def test_a_removed_peer_never_gets_a_second_sequence_of_nonces(plain_socket):
     loop.close()
 
 
+def has_quarter_of_the_capacity(sender):
+    budgets = [remote.connection["receive_budget"] for remote in sender.network._remotes.values()]
+    return budgets == [STOCK_BUFFER_SIZE * 3 // 4 // 4]
+
+
 def test_receive_budget_protects_a_stock_buffer_while_the_receiver_blocks(create_host):
+    """The senders are known first, since no budget can include one that is yet to start."""
     receiver, senders = create_host(), [create_host() for _ in range(4)]
+    while not all(map(has_quarter_of_the_capacity, senders)):
+        for sender in senders:
+            sender.send_payload(receiver, create_payload(100))
+            wait_until(lambda host=sender: not host.call_in_loop(host.network.has_undelivered_data))
     for sender in senders:
         sender.send_payload(receiver, create_payload(4_200_000))
     for _ in range(3):
         receiver.call_in_loop(time.sleep, 0.1)
-    wait_until(lambda: len(receiver.node.payloads) == 4)
+    wait_until(lambda: sum(len(data) > 100 for _, data in receiver.node.payloads) == 4)
     assert receiver.get_counters().socket_overflow_count == 0
     assert any(isinstance(event, ProcessStalled) for event in receiver.node.events)
 

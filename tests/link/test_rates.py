@@ -132,3 +132,37 @@ def test_counters_show_the_loss_before_parity_and_repairs(chunk_count, loss):
     counters = sender.get_counters()
     lost_fraction = counters.lost_datagrams_by_site["b"] / counters.sent_datagram_count
     assert lost_fraction == pytest.approx(loss, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("chunk_count", "loss", "max_overhead"), [(7, 0.1, 0.58), (40, 0.1, 0.28), (500, 0.2, 0.45)]
+)
+def test_parity_and_repairs_have_a_bounded_overhead(chunk_count, loss, max_overhead):
+    """For a risk of 1% at 10% loss, 7 chunks need 4 symbols of parity, and 40 need 11."""
+    network = create_measured_network(loss, delay_ms=0)
+    sender, receiver = network.hosts
+    payload_count = max(20_000 // chunk_count, 200)
+    start_size = sender.get_counters().sent_bytes_by_site["b"]
+    for tag in range(payload_count):
+        sender.send_payload(receiver, tag, create_payload(chunk_count * 1416))
+        network.run_until_idle()
+    size = sender.get_counters().sent_bytes_by_site["b"] - start_size
+    assert size / (payload_count * chunk_count * 1500) < 1 + max_overhead
+
+
+@pytest.mark.parametrize("mtu", [1500, 9000])
+def test_a_repair_survives_the_start_of_a_burst_of_loss(mtu):
+    network, sizes = RuleNetwork(rules=[{"delay_ms": 10}], mtu=mtu), []
+    sender, receiver = network.hosts
+    sender.send_payload(receiver, 0, create_payload(300 * 1416))
+    network.run_for(1)
+
+    def drop_three_chunks(source, destination, datagrams):
+        sizes.extend(len(item) for item in datagrams if len(item) > 1000)
+        small = [item for item in datagrams if len(item) <= 1000]
+        return [item for item in datagrams if len(item) > 1000][: max(len(sizes) - 3, 0)] + small
+
+    network.filter_datagrams = drop_three_chunks
+    sender.send_payload(receiver, 1, create_payload(mtu - 100))
+    network.run_until(lambda: len(receiver.deliveries) == 2, timeout_s=0.04)
+    assert len(sizes) == 5

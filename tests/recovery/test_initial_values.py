@@ -73,3 +73,11 @@ def test_no_other_site_takes_index_0_of_a_loader_whose_host_is_late(jobs):
     start_host("a")
     job.wait_for_exit()
     assert job.load_model()["weight"].tolist() == [[5, 5]]
+
+
+def test_job_starts_although_worker_0_cannot_reach_one_server(jobs):
+    settings = {"job.step_count": 3, "cluster.stall_timeout_s": 40, "transport.host_relay": False}
+    path = ["worker:0", "server:1"]
+    faults = [{"source": ends[0], "destination": ends[1], "drop": 1} for ends in (path, path[::-1])]
+    job = jobs.run_job(jobs.write_job(SCRIPT, SETTINGS | settings), faults=faults)
+    assert job.load_model()["weight"].min() > PRETRAINED_VALUE

@@ -14,7 +14,7 @@ from ltps.logs.base import EventSink
 STOCK_RECEIVE_CAPACITY = 184
 """Datagrams of 1,500 bytes that a socket holds with Linux's default `net.core.rmem_max`."""
 _CHARGED_SIZE = 2304
-"""Of such a datagram. A real endpoint offers its senders half of its buffer."""
+"""Of such a datagram. The senders get half of the buffer."""
 Run = tuple[Remote, list[bytes], int]
 """The next hop, UDP payloads, and the index of their source port."""
 

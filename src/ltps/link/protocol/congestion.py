@@ -14,10 +14,18 @@ from ltps.link.protocol.overflow import (
     MIN_RATE,
     QUEUE_SIZE,
     get_own_delay,
+    get_queue_scale,
     grow_queue_scale,
     is_queue_hidden,
 )
-from ltps.link.protocol.state import INITIAL_WINDOW_SIZE, Connection, Path, SentPacket, view_noise
+from ltps.link.protocol.state import (
+    INITIAL_WINDOW_SIZE,
+    Connection,
+    Path,
+    SentPacket,
+    view_noise,
+    view_path,
+)
 
 INITIAL_LINK_RATE = 25e6
 """Of all senders of a site link together."""
@@ -53,15 +61,17 @@ _OVERLOAD_DELAY_S = 0.03
 """Behind a longer queue, the rate is at most twice the highest that was ever delivered."""
 _MAX_FEEDBACK_DELAY_S = 0.01
 _QUANTUM_S = 0.001
+_CALIBRATION_DELAY_S, _CALIBRATION_INTERVAL_S, _MIN_CALIBRATION_SENDER_COUNT = 0.04, 0.25, 5
 
 
 @jitable
 def _get_target_delay(path: Path) -> float:
     """A target in bytes equalizes the senders' rates. Where the queue has room, noise is added."""
-    delay = get_own_delay(path) * min(path.queue_scale, 1.0)
+    scale = get_queue_scale(path)
+    delay = get_own_delay(path) * min(scale, 1.0)
     if path.is_bulk:
         delay *= min(max(_BULK_SHARE, path.sender_count / _BULK_SENDER_COUNT), 1.0)
-    noise_s = min(_MIN_NOISE_S + 2 * view_noise(path).mean_s, _MAX_NOISE_S) * (path.queue_scale - 1)
+    noise_s = min(_MIN_NOISE_S / 2 + 2 * view_noise(path).mean_s, _MAX_NOISE_S) * (scale - 1)
     return max(delay, delay / 2 + noise_s)
 
 
@@ -111,6 +121,14 @@ def start_burst(path: Path, packet_size: int, random_fraction: float, now: float
         path.rate = min(path.rate, path.mean_rate or path.rate)
     # The first packets of many senders together can exceed the queue, so they are staggered.
     path.drain_time = now + random_fraction * packet_size / path.rate * (path.sender_count > 1)
+
+
+@jitable
+def schedule_calibration(connection: Connection, random_fraction: float, now: float) -> None:
+    """Call it after a burst. Among many senders, all its packets may have found a queue."""
+    is_shared = view_path(connection.path).sender_count >= _MIN_CALIBRATION_SENDER_COUNT
+    if is_shared and now > connection.last_calibration_time + _CALIBRATION_INTERVAL_S:
+        connection.calibration_time = now + _CALIBRATION_DELAY_S * (0.5 + random_fraction)
 
 
 @jitable
@@ -223,6 +241,12 @@ def correct_prediction(path: Path, packet: SentPacket, queue_delay: float, now: 
     yielding_share = 1 - _get_min_rate(path) / path.rate
     delay = min(delay, max(delay * yielding_share, 2 * _get_target_delay(path)))
     error = delay - packet.predicted_delay - path.correction_sum
+    # The prediction includes the packet's own duration, so alone this error would let each sender
+    # keep one packet in the queue. If that exceeds its share, a long queue makes it pause instead.
+    target, duration_s = _get_target_delay(path), packet.packet_size / path.rate
+    if duration_s > get_own_delay(path):
+        fullness = min(max(delay / target - 0.5, 0.0), 1.0)
+        error += fullness * duration_s * (1 - 1 / path.sender_count)
     correction = min(error, error / 2)  # Noise only ever adds delay.
     path.drain_time += correction
     path.correction_sum += correction

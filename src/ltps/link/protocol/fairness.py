@@ -42,7 +42,9 @@ def get_mean_code(mean: RateMean) -> int:
 def record_mean_code(path: Path, mean_code: int, own_code: int) -> None:
     """`own_code` is that of the acknowledged packet, which is as old as the mean."""
     if mean_code and own_code:
-        path.round_code_error += mean_code / MEAN_CODE_SCALE - own_code
+        error = mean_code / MEAN_CODE_SCALE - own_code
+        path.round_code_error += error
+        path.rate_lag += (error / _CODES_PER_DOUBLING - path.rate_lag) / 4
 
 
 @jitable

@@ -19,6 +19,7 @@ _SHORT_QUEUE_SCALE = 0.7
 _REDUCTION_FACTOR = 0.6
 _SCALE_ACCELERATION, _MAX_SCALE_STEP = 0.001, 0.03
 _STARVED_FACTOR, _STARVATION_GAIN, _MIN_LIMIT_S = 1.03, 4.0, 0.5
+_MAX_RATE_LAG, _RATE_LAG_GAIN = 0.08, 30.0
 _LIMIT_STEP = 0.0003
 """Per round."""
 _EPISODE_S, _LOSS_FALL, _RATE_FALL = 2.0, 0.75, 0.6
@@ -45,6 +46,13 @@ def get_own_delay(path: Path) -> float:
 @jitable
 def is_queue_hidden(path: Path) -> bool:
     return view_noise(path).peak_s > get_own_delay(path)
+
+
+@jitable
+def get_queue_scale(path: Path) -> float:
+    """A sender's limit is suspended while it falls behind those that have seen no overflow."""
+    lag = max(path.rate_lag - _MAX_RATE_LAG, 0.0) * (path.scale_limit < 1)
+    return min(path.queue_scale * (1 + _RATE_LAG_GAIN * lag), _MAX_QUEUE_SCALE)
 
 
 @jitable
@@ -87,9 +95,10 @@ def _handle_excess_loss(path: Path, now: float) -> None:
         path.scale_limit, path.overflow_time = 1.0, -math.inf
         return
     path.queue_scale = max(path.queue_scale * _REDUCTION_FACTOR, _MIN_QUEUE_SCALE)
-    if path.is_inter_site:  # Two thirds of a short queue are left to bursts and to TCP.
-        buffer_size = path.loss_delay * path.sender_count * max(path.rate, path.mean_rate)
-        path.scale_limit = max(buffer_size / (3 * QUEUE_SIZE), _MIN_QUEUE_SCALE)
+    if path.is_inter_site:  # Three quarters of a short queue are left to bursts and to TCP.
+        rate = max(path.rate, path.mean_rate, path.max_delivery_rate)
+        buffer_size = path.peak_delay * path.sender_count * rate
+        path.scale_limit = max(buffer_size / (4 * QUEUE_SIZE), _MIN_QUEUE_SCALE)
     min_excess = _MIN_HIDDEN_EXCESS if is_queue_hidden(path) else 0.0
     factor = 1 - min(max(loss_rate - path.random_loss_rate, min_excess), 0.5)
     path.rate = max(path.rate * factor, MIN_RATE)
@@ -118,9 +127,8 @@ def record_losses(path: Path, total: int, lost_count: int, send_time: float, now
     alarm_count = _MIN_ALARM_COUNT + _ALARM_COUNT_PER_LOSS_RATE * path.random_loss_rate
     path.excess_loss_count += min(excess_count, alarm_count / 3)
     _add_losses(path.suspect_losses, total, lost_count)
-    if lost_count:
-        weight = lost_count / path.suspect_losses.lost
-        path.loss_delay += (path.last_delay - path.loss_delay) * min(weight, 1.0)
+    decay = 1 - 2 * total / _LOSS_MEMORY_COUNT
+    path.peak_delay = max(path.peak_delay * decay, path.last_delay - view_noise(path).peak_s)
     if path.excess_loss_count > alarm_count:
         _handle_excess_loss(path, now)
         path.excess_loss_count, path.reduction_time = 0.0, now

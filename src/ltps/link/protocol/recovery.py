@@ -33,6 +33,8 @@ _SEGMENTATION_PAUSE_S = 30.0
 _BACKOFF_PROBE_COUNT = 16
 _MIN_BURST_SILENCE_S, _MAX_BURST_COUNT = 0.03, 4
 """After this silence, so many probes have many copies, to outlast a burst of loss."""
+_PROBE_CHARGE = 416
+"""What a probe takes of a receiver's budget, in which a datagram counts half of its memory."""
 _MIN_OUTAGE_S, _MIN_OUTAGE_PROBE_COUNT = 0.1, 7
 
 
@@ -79,6 +81,7 @@ def _resolve_packet(core: Core, connection: Connection, packet: SentPacket, is_a
     if not payload.incomplete_group_count:
         finish_payload(core, connection, payload)
     elif needs_repair(payload, index):
+        payload.has_lost_tail |= not (is_acked or packet.next_packet)
         payload.repair_cursor = min(payload.repair_cursor, index)
         payload.parity_cursor = min(payload.parity_cursor, index)
         enqueue_payload(connection, payload, payload.priority)
@@ -131,6 +134,9 @@ def record_probe(core: Core, connection: Connection, now: float) -> int:
     has_room = 2 * connection.in_flight_size < connection.receive_budget
     if is_silent and has_room and connection.burst_count < _MAX_BURST_COUNT:
         copy_count, connection.burst_count = core.max_probe_copy_count, connection.burst_count + 1
+    if connection.has_contact:
+        room = (connection.receive_budget - connection.in_flight_size) // _PROBE_CHARGE
+        copy_count = max(min(copy_count, room - connection.unanswered_count), 1)
     is_long = now > connection.silence_start_time + _MIN_OUTAGE_S
     if is_long and count >= _MIN_OUTAGE_PROBE_COUNT and not connection.is_outage_reported:
         connection.is_outage_reported = True
@@ -251,6 +257,8 @@ def handle_ack(
     connection.highest_acked = highest
     resolve_packets(core, connection, body[wire.BITMAP_WORD :], now)
     path_mtu.handle_ack(core, connection, body[wire.BITMAP_WORD :])
+    if is_symbol and not connection.payload_count:
+        congestion.schedule_calibration(connection, state.get_random_fraction(core), now)
     if connection.is_outage_reported:
         _report_outage(core, connection, state.PEER_RESPONSIVE, now)
     connection.probe_count, connection.is_outage_reported = 0, False

@@ -24,6 +24,10 @@ from ltps.tensors.memory import get_pointer, memmove
 _MAX_LOSS_RATE = 0.4
 """Bounds the parity."""
 _MIN_LOSS_RATE = 0.001
+_BURST_LOSS_RATE = 0.25
+"""Assumed for the repair of a lost tail."""
+_MIN_TAIL_PROBE_RTT_S = 0.005
+"""On a longer path, a probe follows data without parity, which saves the wait for a timeout."""
 _ACK_INTERVAL_S = 0.0005
 _BUSY_MARGIN_S = 0.002
 _BUSY_BULK_SHARE, _MAX_BULK_CREDIT = 0.04, 32768
@@ -235,10 +239,10 @@ def _add_symbol(
 def _send_quantum(core: Core, connection: Connection, lane_index: int, now: float) -> None:
     """Send symbols of one rank, and request an acknowledgment with the last."""
     lane, start, start_size = connection.lanes[lane_index], core.output_count, core.output_size
-    rank = state.view_outgoing(payload_queue.find_sendable_payload(connection, lane_index)).rank
-    path = view_path(_get_path_address(connection, lane_index, now))
+    first = state.view_outgoing(payload_queue.find_sendable_payload(connection, lane_index))
+    rank, path = first.rank, view_path(_get_path_address(connection, lane_index, now))
     loss_rate = min(get_loss_rate(path.losses), _MAX_LOSS_RATE)
-    is_lossy = loss_rate > _MIN_LOSS_RATE
+    is_lossy = loss_rate > _MIN_LOSS_RATE or first.has_lost_tail
     has_parity = is_lossy and core.has_error_correction and rank != state.BULK_RANK
     window = _get_window(connection, lane_index, path)
     room = window - lane.in_flight_size
@@ -261,7 +265,8 @@ def _send_quantum(core: Core, connection: Connection, lane_index: int, now: floa
         elif rank == payload.priority:
             index, is_repair = payload_queue.take_required_chunk(core, payload)
         else:
-            index, is_repair = payload_queue.take_redundant_symbol(payload, loss_rate), True
+            assumed_rate = max(loss_rate, _BURST_LOSS_RATE * payload.has_lost_tail)
+            index, is_repair = payload_queue.take_redundant_symbol(payload, assumed_rate), True
         if index != NO_SYMBOL:
             _add_symbol(core, connection, payload, index, is_repair, now)
             is_equal = previous_packet and core.output[core.output_count - 2].datagram_size == (
@@ -284,7 +289,8 @@ def _send_quantum(core: Core, connection: Connection, lane_index: int, now: floa
         connection.request_time = now + _ACK_INTERVAL_S
     for index in range(start, core.output_count):
         _encrypt_datagram(core, connection, core.output[index])
-    if is_lossy and not has_parity and not lane.first_payload:
+    is_tail_at_risk = is_lossy or path.min_rtt > _MIN_TAIL_PROBE_RTT_S
+    if is_tail_at_risk and not has_parity and not lane.first_payload:
         _send_probes(core, connection, 1, 0, now)  # Its acknowledgment reveals a lost tail.
     core.service_serial = connection.service_serial = core.service_serial + 1
 
@@ -311,8 +317,7 @@ def _plan_lane(core: Core, connection: Connection, lane: int, now: float) -> tup
         if path.bulk_credit <= 0:
             return rank, path.busy_time
         rank = state.FIRST_PAYLOAD_RANK
-    random_fraction = (core.source_words[0] + core.sent_count * 40503) % 65536 / 65536
-    congestion.start_burst(path, payload.chunk_size, random_fraction, now)
+    congestion.start_burst(path, payload.chunk_size, state.get_random_fraction(core), now)
     send_time = congestion.get_send_time(path)
     path.is_limited |= send_time > now
     return rank, send_time
@@ -325,7 +330,7 @@ def _select_lane(core: Core, now: float) -> tuple[int, int, float]:
     address, timer = core.first_active, math.inf
     while address:
         connection = view_connection(address)
-        timer = min(timer, connection.ack_time, connection.loss_time)
+        timer = min(timer, connection.ack_time, connection.loss_time, connection.calibration_time)
         timer = min(timer, recovery.get_probe_time(connection), path_mtu.get_round_time(connection))
         for lane in range(state.LANE_COUNT):
             rank, send_time = _plan_lane(core, connection, lane, now)
@@ -360,7 +365,8 @@ def _has_work(connection: Connection) -> bool:
         | connection.in_flight_size
     )
     has_probes = connection.mtu.tested_mtu | connection.verification_count
-    return has_data | has_probes != 0 or connection.ack_time < math.inf
+    timer = min(connection.ack_time, connection.calibration_time)
+    return has_data | has_probes != 0 or timer < math.inf
 
 
 @jitable
@@ -381,6 +387,11 @@ def _add_due_datagrams(core: Core, now: float) -> float:
             _send_mtu_probe(core, connection, now)
         if now >= recovery.get_probe_time(connection):
             _send_probes(core, connection, recovery.record_probe(core, connection, now), 0, now)
+        if now >= connection.calibration_time:
+            connection.calibration_time = math.inf
+            if now >= view_path(connection.path).busy_time:
+                connection.last_calibration_time = now
+                _send_probes(core, connection, 1, 0, now)
         if _has_work(connection):
             previous = address
         else:

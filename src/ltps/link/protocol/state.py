@@ -90,6 +90,8 @@ class Path(Record):
     site_noise: Noise
     incoming_rates: RateMean
     round_code_error: float
+    rate_lag: float
+    """The doublings by which `rate` is below the senders' mean."""
     busy_time: float = -math.inf
     """Until this time, payloads use the path, and bulk data gets only `bulk_credit`."""
     busy_start_time: float
@@ -150,8 +152,8 @@ class Path(Record):
     excess_loss_count: float
     suspect_losses: LossCounts
     """Since `excess_loss_count` was last 0."""
-    loss_delay: float
-    """The mean queueing delay around those losses."""
+    peak_delay: float
+    """The longest recent queueing delay that noise does not explain."""
 
 
 class Group(Record):
@@ -188,6 +190,8 @@ class Outgoing(Record):
     """No group before this one needs a repair."""
     parity_cursor: int
     incomplete_group_count: int
+    has_lost_tail: bool
+    """The connection's last packet was lost, which suggests that a burst of loss has begun."""
     is_finished: bool
     reference_count: int
     """The sent packets that refer to it, and one more until Python has released `data`."""
@@ -307,6 +311,9 @@ class Connection(Record):
     request_time: float = -math.inf
     """Before this time, it requests an acknowledgment only when it needs one to go on."""
     loss_time: float = math.inf
+    calibration_time: float = math.inf
+    """When a probe measures `base_transit`, if the path is then idle."""
+    last_calibration_time: float = -math.inf
     reorder_window: float
     probe_count: int
     """Since the last acknowledgment."""
@@ -544,6 +551,12 @@ def add_result(core: Core, kind: int, connection_address: int, tag: int, size: i
     result = view_words(address + 8, RESULT_SIZE)
     result[0], result[1], result[2], result[4] = kind, connection_address, tag, size
     return result
+
+
+@jitable
+def get_random_fraction(core: Core) -> float:
+    """Return a number in [0, 1) that differs between processes, and after each sent datagram."""
+    return (core.source_words[0] + core.sent_count * 40503) % 65536 / 65536
 
 
 @jitable

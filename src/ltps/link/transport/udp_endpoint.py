@@ -95,8 +95,9 @@ class UdpEndpoint(Endpoint):
         self._buffer_size = buffer_size
         self.address: Address = self._socket.getsockname()
         mtu = min([config.transport.mtu, *_list_interface_mtus(self.address[0])])
-        # The kernel charges a datagram up to about twice its size.
-        capacity = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // 2
+        # The kernel charges a datagram up to about twice its size, and keeps charging up to a
+        # quarter of the buffer for datagrams that were read.
+        capacity = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) * 3 // 8
         super().__init__(config, secret, os.urandom(16), events, capacity, mtu)
         self.wakeup = EventCounter()
         """Adding to it ends the current or next wait of `exchange_datagrams`. Thread-safe."""
