@@ -21,12 +21,28 @@ from tests.recovery.support import (
 from tests.support.scripts import STOP_AT_MARKER
 
 NO_DETOURS = {"transport.reroute": False}
+CUT_SITE_LINK = [
+    {"source": f"site:{source}", "destination": f"site:{destination}", "drop": 1.0}
+    for source, destination in ("ab", "ba")
+]
+
+
+def test_worker_that_restarts_behind_a_cut_site_link_joins_again(jobs):
+    job = jobs.start_job(write_job(jobs, EXACT | {"cluster.failure_timeout_s": 10}))
+    wait_for_next_checkpoint(job)
+    set_faults(jobs, job, CUT_SITE_LINK)
+    job.wait_for_event("route_changed", node="worker:1", peer="coordinator:0")
+    start = time.time()
+    job.signal_node("worker:1")
+    wait_for_next_event(job, "node_joined", start, name="worker:1")
+    wait_for_next_checkpoint(job)
+    stop_job(job)
+    assert_states_match_reference(job)
 
 
 def test_job_finishes_exactly_through_a_third_site_after_a_site_link_is_cut(jobs):
     settings = {"cluster.failure_timeout_s": 10, "job.step_count": 400}
-    pairs = ("site:a", "site:b"), ("site:b", "site:a")
-    rules = [{"source": a, "destination": b, "drop": 1.0, "start_s": 0.1} for a, b in pairs]
+    rules = [rule | {"start_s": 0.1} for rule in CUT_SITE_LINK]
     job = jobs.run_job(write_job(jobs, EXACT | settings), faults=rules)
     assert job.read_events("node_lost") == []
     assert len(job.read_events("generation_started")) == 1

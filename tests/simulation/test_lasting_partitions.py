@@ -80,6 +80,21 @@ def test_third_site_carries_the_traffic_of_a_cut_link(seed, kind, target, peer):
     }
 
 
+@pytest.mark.parametrize("victim", ["worker:1", "server:1"])
+def test_process_that_restarts_behind_a_cut_link_joins_again(victim):
+    settings = {"cluster.sites": ["a", "b", "c"], "cluster.shard_count": 3, "job.step_count": 50}
+    faults = [
+        Fault("partition", "site:a", math.inf, delay_s=0.1, peer="site:b"),
+        Fault("kill", victim, delay_s=1),
+    ]
+    result = run_to_end(
+        create_simulation(faults, settings, workload=WorkloadOptions(compute_s=0.1))
+    )
+    [lost] = result.get_records("node_lost")
+    joined = result.get_records("node_joined", name=victim)[-1]
+    assert lost["name"] == victim and 0 < joined["time"] - lost["time"] < 1.5
+
+
 def test_server_of_the_same_site_connects_two_groups_of_hosts():
     """The servers are on hosts 0, 4 and 8, and workers 1 and 2 on hosts 3 and 6."""
     fault = Fault("partition", "host:3,host:6", math.inf, delay_s=0.3, peer="host:4,host:8")

@@ -8,6 +8,7 @@ from ltps.checkpoint.format import compute_checksum
 from ltps.control import messages
 from ltps.control.clock import HEARTBEATS_PER_TIMEOUT, ActiveClock
 from ltps.control.clock_offset import ClockOffsetEstimator
+from ltps.control.leader_hint import read_hint
 from ltps.control.load_sampler import LoadSampler
 from ltps.control.path_probing import probe_server_paths
 from ltps.control.peer_list import AssignmentDecoder, PeerList, apply_delta
@@ -21,6 +22,8 @@ from ltps.logs.control_events import LeaderRegained
 MAX_FENCED_COUNT = 4096
 _DISCOVERY_THRESHOLD = 3
 """After this many unanswered heartbeats, a node looks for another leader."""
+_HINT_THRESHOLD = 6
+"""After this many, a node without peers takes the leader and the forwarders of its launcher."""
 _DISCOVERY_BUDGET = 64
 """Heartbeats per tick that the processes of a small job share while they look for a leader."""
 
@@ -229,6 +232,8 @@ class SessionNode:
             self._network.send_unreliable(self._leader, heartbeat)
             if unanswered_count >= ROUTE_CHECK_TICK_COUNT:
                 self._network.check_route(self._leader)
+        if unanswered_count >= _HINT_THRESHOLD and not self._peers:
+            self._send_to_hinted_leader(heartbeat)
         if not self._leader or unanswered_count >= _DISCOVERY_THRESHOLD:
             cluster = self._context.config.cluster
             copy_count = get_probe_count(
@@ -238,6 +243,14 @@ class SessionNode:
             )
             for address in list(self._context.coordinator_addresses) * copy_count:
                 self._network.send_unreliable(address, heartbeat)
+
+    def _send_to_hinted_leader(self, heartbeat: messages.Heartbeat) -> None:
+        memory = self._context.hint_memory
+        if peers := read_hint(memory) if memory else []:
+            for peer in peers:
+                self._network.add_peer(peer)
+            self._network.send_unreliable(peers[0].peer_id, heartbeat)
+            self._network.check_route(peers[0].peer_id)
 
     def _handle_reply(self, source: PeerId, reply: messages.HeartbeatReply, now: float) -> None:
         if reply.sequence <= self._reply.sequence or self._is_refused:

@@ -26,6 +26,7 @@ from ltps.control.best_messages import (
     CheckpointsPinned,
 )
 from ltps.control.exit_messages import ServersListed, WorkerExited
+from ltps.control.leader_hint import write_hint
 from ltps.control.placement_messages import DepartureRequested, DrainEnded, DrainRequested
 from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
@@ -148,6 +149,12 @@ class CoordinatorClient(SessionNode):
         for peer_id in self._leaderless_exits:
             self._send_to_leader(WorkerExited(peer_id))
 
+    def _write_hint(self) -> None:
+        if (memory := self._context.hint_memory) and (leader := self._leader):
+            label = self._reply.leader_index, self._reply.leader_site
+            peer = Peer(leader, self._network.get_address(leader), "coordinator", *label)
+            write_hint(memory, peer, self._servers)
+
     def _report_exits_to_servers(self) -> None:
         """Report the exits after which no leader has answered. Call it after a heartbeat."""
         exits = [item for item in self._exited_workers if item[1] >= self._reply.sequence]
@@ -205,6 +212,7 @@ class CoordinatorClient(SessionNode):
                 self.best_change = message
             case ServersListed():
                 self._servers = message.servers
+                self._write_hint()
             case WorkerRequested():
                 self.worker_requests.append(message)
             case DrainEnded():

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
+from ltps.control.leader_hint import create_hint_memory
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.launcher.addresses import SharedAddresses, parse_port_range, resolve_address
 from ltps.launcher.launch_record import LaunchRecord, read_secret
@@ -38,6 +39,7 @@ class Connection:
         self.config = record.config
         self.secret = read_secret(record.secret_file) if record.secret_file else record.local_secret
         self.coordinator_addresses = SharedAddresses(record.coordinator_addresses)
+        self._hint_memory = create_hint_memory()
         self._coordinator_names = record.coordinator_names
         self.host = record.host
         """The address that this host's processes bind, and that their peers therefore see."""
@@ -94,6 +96,7 @@ class Connection:
             self.site,
             host_id,
             local_index=0,
+            hint_memory=self._hint_memory,
             flows=loop.network,
         )
 

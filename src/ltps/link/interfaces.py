@@ -4,6 +4,7 @@ All methods are called on one thread. `now` is a monotonic time in seconds.
 """
 
 import enum
+import mmap
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -150,5 +151,7 @@ class NodeContext:
     """The process through which a worker exchanges its gradients and parameters, if any."""
     previous_index: int | None = None
     """That of a worker's last process on this host, if only some hosts can read its partition."""
+    hint_memory: mmap.mmap | None = None
+    """Shared by the host's processes; see `control.leader_hint`."""
     flows: Flows | None = None
     """Of a server, worker or relay, whose node is a `PayloadHandler`."""

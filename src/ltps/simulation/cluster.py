@@ -2,11 +2,13 @@
 
 import dataclasses
 import functools
+import mmap
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import cast
 
 from ltps.checkpoint.store import CheckpointStore
+from ltps.control.leader_hint import create_hint_memory
 from ltps.control.relay_paths import ProbingRelayNode
 from ltps.coordinator.launcher_session import CoordinatorClient
 from ltps.coordinator.node import Coordinator
@@ -38,6 +40,7 @@ class Host:
     host_id: str
     site: str
     clock: HostClock
+    hint_memory: mmap.mmap = field(default_factory=create_hint_memory)
 
     @property
     def ip_address(self) -> str:
@@ -167,6 +170,8 @@ class Cluster:
         peer = Peer(self._rng.randbytes(16), slot.address, slot.role, slot.index, slot.host.site)
         on_exit = functools.partial(self._handle_exit, slot)
         process = slot.process = SimulatedProcess(self._environment, peer, slot.host.clock, on_exit)
+        if slot.role == "launcher":
+            slot.host.hint_memory[:] = bytes(len(slot.host.hint_memory))
         has_fixed_index = self._scenario.has_fixed_indices or slot.role == "coordinator"
         context = NodeContext(
             self._scenario.config,
@@ -178,6 +183,7 @@ class Cluster:
             slot.host.host_id,
             slot.local_index,
             slot.index if has_fixed_index and slot.role != "launcher" and not is_spare else None,
+            hint_memory=slot.host.hint_memory,
         )
         network = process.host_network
         host_context = dataclasses.replace(context, network=cast(Network, network))
