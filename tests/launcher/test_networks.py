@@ -12,6 +12,10 @@ from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_sc
 from tests.support.jobs import wait_until
 
 PORT = 7000
+WAIT_FOR_CUT = """
+while batch > 10 and not os.path.exists(os.path.join(os.path.dirname(__file__), "cut")):
+    time.sleep(0.01)
+"""
 
 
 @pytest.fixture
@@ -96,3 +100,34 @@ def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
     )
     assert len(rates) == 2 and all(float(rate) < 3 for rate in rates), output
     assert re.search(r"per site link: .*\(1\.03 MB per step\)", output)
+
+
+def test_job_and_its_logs_go_through_a_third_host_after_a_link_is_cut(jobs):
+    settings = {"cluster.worker_count": 3, "cluster.shard_count": 3, "job.step_count": 60}
+    settings |= {"cluster.sites": ["a", "b", "c"], "cluster.failure_timeout_s": 10}
+    job_file = jobs.write_job(create_script(in_step=WAIT_FOR_CUT), settings | EXACT_SETTINGS)
+    with testbed.Testbed(f"cut{os.getpid()}", host_count=3, site_count=3) as network:
+        jobs.coordinator = f"{network.get_address(0)}:{PORT}"
+        hosts = [
+            jobs.start_node(
+                job_file,
+                site,
+                site=site,
+                worker_count=1,
+                server_count=1,
+                run_coordinator=index == 0,
+                command_prefix=network.build_command(index, []),
+            )
+            for index, site in enumerate("abc")
+        ]
+        hosts[0].wait_for_step(5)
+        for index, other in (0, 2), (2, 0):
+            command = ["ip", "route", "add", "blackhole", network.get_address(other)]
+            testbed.run_command(network.build_command(index, command))
+        (jobs.directory / "cut").touch()
+        for host in hosts:
+            host.wait_for_exit()
+    assert hosts[0].read_events("node_lost") == []
+    assert len(hosts[0].read_events("generation_started")) == 1
+    assert hosts[0].read_events("worker_step", site="c", step=59)
+    hosts[0].verify_logs()

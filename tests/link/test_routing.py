@@ -147,6 +147,24 @@ def test_peer_that_loses_on_every_route_or_pauses_keeps_its_route():
     assert list(map(list_changes, processes)) == [[]] * 4
 
 
+@pytest.mark.parametrize(("stall_s", "change_count"), [(0.3, 0), (0.8, 2)])
+def test_link_that_only_stalls_is_used_again_at_once(stall_s, change_count):
+    network, (sender, receiver, _) = create_mesh()
+    send_burst, end_times = network.send_burst, [0.0]
+
+    def send_after_stall(source, destination, burst):
+        delay_s = max(end_times[-1] - network.scheduler.now, 0)
+        delay_s *= {source, destination} == {sender, receiver}
+        network.scheduler.call_later(delay_s, send_burst, source, destination, burst)
+
+    network.send_burst = send_after_stall
+    for count in range(1, 4):
+        end_times.append(network.scheduler.now + stall_s)
+        run_steps(network, 1, period_s=stall_s + 0.05)
+        assert len(list_changes(sender)) == len(list_changes(receiver)) == count * change_count
+        run_steps(network, 2)
+
+
 def test_link_that_fails_again_and_again_is_used_ever_more_rarely():
     network, (sender, *_) = create_mesh()
     for _ in range(15):

@@ -6,7 +6,6 @@ A new process knows only the coordinators' addresses. Behind a cut link, it need
 import mmap
 import struct
 import zlib
-from collections import Counter
 
 import msgspec
 
@@ -21,12 +20,17 @@ def create_hint_memory() -> mmap.mmap:
     return mmap.mmap(-1, 2**16)
 
 
-def write_hint(memory: mmap.mmap, leader: Peer, servers: list[Peer]) -> None:
-    peers, site_counts = [leader], Counter[str]()
+def select_forwarders(servers: list[Peer], offset: int) -> list[Peer]:
+    """Return a few servers of each site. Hosts spread their traffic by different `offset`s."""
+    sites: dict[str, list[Peer]] = {}
     for server in servers:
-        site_counts[server.site] += 1
-        peers += [server] if site_counts[server.site] <= _SERVERS_PER_SITE else []
-    data = msgspec.msgpack.encode(peers)
+        sites.setdefault(server.site, []).append(server)
+    indexes = range(offset, offset + _SERVERS_PER_SITE)
+    return [peers[index % len(peers)] for peers in sites.values() for index in indexes]
+
+
+def write_hint(memory: mmap.mmap, leader: Peer, forwarders: list[Peer]) -> None:
+    data = msgspec.msgpack.encode([leader, *forwarders])
     if (size := _HEADER.size + len(data)) <= len(memory):
         memory[:size] = _HEADER.pack(len(data), zlib.crc32(data)) + data
 

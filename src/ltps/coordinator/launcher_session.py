@@ -26,7 +26,7 @@ from ltps.control.best_messages import (
     CheckpointsPinned,
 )
 from ltps.control.exit_messages import ServersListed, WorkerExited
-from ltps.control.leader_hint import write_hint
+from ltps.control.leader_hint import select_forwarders, write_hint
 from ltps.control.placement_messages import DepartureRequested, DrainEnded, DrainRequested
 from ltps.control.reader_messages import WorkerRequested
 from ltps.control.script_messages import FinishRequested
@@ -149,11 +149,14 @@ class CoordinatorClient(SessionNode):
         for peer_id in self._leaderless_exits:
             self._send_to_leader(WorkerExited(peer_id))
 
-    def _write_hint(self) -> None:
+    def _update_forwarders(self) -> None:
+        forwarders = select_forwarders(self._servers, self._network.peer_id[0])
+        for server in forwarders:
+            self._network.add_peer(server)
         if (memory := self._context.hint_memory) and (leader := self._leader):
             label = self._reply.leader_index, self._reply.leader_site
             peer = Peer(leader, self._network.get_address(leader), "coordinator", *label)
-            write_hint(memory, peer, self._servers)
+            write_hint(memory, peer, forwarders)
 
     def _report_exits_to_servers(self) -> None:
         """Report the exits after which no leader has answered. Call it after a heartbeat."""
@@ -212,7 +215,7 @@ class CoordinatorClient(SessionNode):
                 self.best_change = message
             case ServersListed():
                 self._servers = message.servers
-                self._write_hint()
+                self._update_forwarders()
             case WorkerRequested():
                 self.worker_requests.append(message)
             case DrainEnded():

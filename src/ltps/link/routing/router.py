@@ -17,7 +17,7 @@ from ltps.link.routing.routes import DIRECT_ROUTE, Route, RoutedEndpoint, RouteP
 from ltps.logs.base import EventSink
 from ltps.logs.link_events import RouteChanged, RouteReason
 
-_MIN_ROUND_S, _MAX_ROUND_S, _ROUND_S_PER_OUTAGE = 0.03, 2.0, 0.001
+_MIN_ROUND_S, _MAX_ROUND_S, _ROUND_S_PER_OUTAGE = 0.1, 2.0, 0.001
 _ROUND_BACKOFF = 0.25
 """Except while a route is being confirmed, a round lasts for this fraction of the outage so far."""
 _CONFIRMATION_COUNT = 3
@@ -27,8 +27,8 @@ _CURRENT_COPY_COUNT, _CANDIDATE_COPY_COUNT = 16, 2
 _MAX_SEARCH_GAP_S = 2 * _MAX_ROUND_S
 _RETURN_INTERVAL_S, _RETURN_COUNT, _MAX_RETURN_DELAY_S = 0.5, 4, 0.05
 """The direct route is used again after so many consecutive answers that are at most so late."""
-_MIN_HOLD_S, _MAX_HOLD_S = 2.0, 600.0
-"""A detour lasts for at least this long, which doubles each time that the direct route fails."""
+_MIN_HOLD_S, _MAX_HOLD_S, _RELAPSE_S = 2.0, 600.0, 30.0
+"""A detour's least duration doubles if the direct route fails soon after the previous return."""
 _LOSS_CHECK_INTERVAL_S, _FAILED_COMPARISON_PAUSE_S = 1.0, 5.0
 
 
@@ -46,6 +46,10 @@ class _PeerState:
     answer_counts: Counter[Route] = field(default_factory=Counter)
     """Of the rounds since `route` last answered, or of those in which it has in a row."""
     departure_time: float = -math.inf
+    relapse_time: float = -math.inf
+    """Until this time, a failure of the direct route doubles `hold_s`."""
+    was_stalled: bool = False
+    """The direct route has delivered a probe from before `departure_time`, so it was not dead."""
     hold_s: float = _MIN_HOLD_S
     return_time: float = math.inf
     direct_answer_count: int = 0
@@ -117,8 +121,8 @@ class Router:
                 self._change_route(remote, route, "unreachable")
         elif state := self._states.get(remote):
             state.answered_routes.add(route)
-            max_rtt = _MAX_RETURN_DELAY_S + float(remote.connection["rtt"])
-            state.has_direct_answer |= route == DIRECT_ROUTE and now < probe.send_time + max_rtt
+            if route == DIRECT_ROUTE != state.route:
+                self._handle_direct_answer(remote, state, probe.send_time)
             if self._comparison and self._comparison.flow.remote is remote:
                 self._comparison.add_answer(route, probe.send_time)
 
@@ -246,6 +250,16 @@ class Router:
             state.comparison_time = now + state.hold_s
             self._comparison_time = now + _FAILED_COMPARISON_PAUSE_S
 
+    def _handle_direct_answer(self, remote: Remote, state: _PeerState, send_time: float) -> None:
+        is_prompt = self._now < send_time + _MAX_RETURN_DELAY_S + float(remote.connection["rtt"])
+        state.has_direct_answer |= is_prompt
+        if send_time <= state.departure_time and not (state.was_stalled or state.lossy_flow):
+            state.was_stalled, state.return_time = True, self._now
+            self.timer = self._now
+        if state.was_stalled and is_prompt:
+            self._change_route(remote, DIRECT_ROUTE, "recovered")
+            state.relapse_time = -math.inf
+
     def _try_return(self, remote: Remote, state: _PeerState) -> None:
         state.direct_answer_count = (state.direct_answer_count + 1) * state.has_direct_answer
         state.has_direct_answer, state.return_time = False, self._now + _RETURN_INTERVAL_S
@@ -269,9 +283,10 @@ class Router:
         if route == state.route:
             return
         if route == DIRECT_ROUTE:
-            state.return_time = math.inf
+            state.return_time, state.relapse_time = math.inf, now + _RELAPSE_S + state.hold_s
         elif state.route == DIRECT_ROUTE:
-            is_repeated = now < state.departure_time + 2 * _MAX_HOLD_S
+            is_repeated, state.was_stalled = now < state.relapse_time, False
+            self._send_probes(remote, DIRECT_ROUTE, 1)
             state.hold_s = min(2 * state.hold_s, _MAX_HOLD_S) if is_repeated else _MIN_HOLD_S
             state.departure_time, state.return_time = now, now + state.hold_s
             state.direct_answer_count, state.has_direct_answer, state.lossy_flow = 0, False, flow
