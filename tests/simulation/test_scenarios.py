@@ -60,8 +60,9 @@ def write_checkpoint(simulation, step):
 
 
 def test_more_than_255_workers_with_a_restart_of_the_last():
+    """With loss and heartbeats every 0.6 s, the restarted worker can be absent for 10 steps."""
     settings = {"cluster.worker_count": 260, "cluster.shard_count": 2, "cluster.sites": ["a", "b"]}
-    settings |= {"job.step_count": 10, "cluster.failure_timeout_s": 3, "sync.staleness_bound": 2}
+    settings |= {"job.step_count": 16, "cluster.failure_timeout_s": 3, "sync.staleness_bound": 2}
     result = run_scenario(
         Scenario(
             config=create_config(settings),
@@ -72,7 +73,7 @@ def test_more_than_255_workers_with_a_restart_of_the_last():
         )
     )
     assert_finished(result)
-    last_pushes = [record for record in result.get_records("worker_step") if record["step"] == 9]
+    last_pushes = [record for record in result.get_records("worker_step") if record["step"] == 15]
     assert {record["node"] for record in last_pushes} == {f"worker:{i}" for i in range(260)}
     assert result.counts["counted_cells"] > 0.98 * result.counts["pushed_cells"]
 
