@@ -255,3 +255,20 @@ def test_frequent_moves_among_random_faults(monkeypatch):
         assert result.violations == [], seed
         move_count += len(result.get_records("worker_moved"))
     assert move_count >= 3
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+def test_server_lost_soon_after_a_move_costs_no_rollback(is_sequential):
+    """The new processes have no gradient of the steps before the move."""
+    settings = {"checkpoint.interval_s": 1000, "checkpoint.standby_interval_step_count": 32}
+    simulation = create_simulation(0, settings, is_sequential)
+
+    def list_moves():
+        return [item for item in simulation.records if item["event"] == "worker_moved"]
+
+    assert simulation.scheduler.run_until(list_moves, 20)
+    simulation.run_until_version((step := list_moves()[0]["step"]) + 3)
+    simulation.faults.inject_fault(Fault("kill", "server:1", 0.3))
+    check_result(result := simulation.run())
+    _, started = result.get_records("generation_started")
+    assert (started["is_rewind"], started["first_step"]) == (True, step), started["rollback_cause"]

@@ -154,7 +154,7 @@ class StandbySender:
             return False
         version = savepoint.version
         is_aligned = version % self._interval == 0 or version == self.checkpoint_step
-        return is_aligned or not stream.round_generation
+        return is_aligned or savepoint.annotation.has_new_worker or not stream.round_generation
 
 
 class StandbyCopy:

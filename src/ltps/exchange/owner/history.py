@@ -33,3 +33,5 @@ class VersionHistory(msgspec.Struct, array_like=True):
     pending_rows: list[PendingRows] = msgspec.field(default_factory=list)
     is_complete: bool = False
     """Whether no further gradient of an earlier step can arrive."""
+    has_new_worker: bool = False
+    """Whether a worker's process starts with this step, so that no rewind can precede it."""

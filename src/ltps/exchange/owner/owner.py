@@ -220,7 +220,9 @@ class Owner(Hop):
 
     def _add_savepoint(self) -> None:
         version = self.version
-        self._savepoints.add_version(version, self._create_history({}))
+        members = self.roster.iterate_members()
+        has_new_worker = any(version == (item.first_step or item.min_step) for item in members)
+        self._savepoints.add_version(version, self._create_history({}), has_new_worker)
         for bucket, (positions, values) in self._corrections.items():
             part = LatePart(version - 1, version, self._tile_plans[bucket], positions, values)
             self._record_late_parts([part], bucket, version - 1, version)

@@ -30,9 +30,12 @@ class Savepoints:
         """By version and shard."""
         self._is_enabled = not find_rewind_obstacle(context.config, context.layout.model)
 
-    def add_version(self, version: int, history: OwnerHistory) -> None:
+    def add_version(self, version: int, history: OwnerHistory, has_new_worker: bool) -> None:
         if self._is_enabled:
-            self._incomplete[version] = {shard: VersionHistory(history) for shard in self._states}
+            self._incomplete[version] = {
+                shard: VersionHistory(history, has_new_worker=has_new_worker)
+                for shard in self._states
+            }
             self._add_savepoints(version, self._incomplete[version])
 
     def restore_version(
