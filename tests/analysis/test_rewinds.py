@@ -179,3 +179,23 @@ def test_report_says_why_a_rollback_was_needed(monkeypatch):
     assert "a rollback was needed: worker:" in text and "keeps no gradient of more than" in text
     assert (report.rewind_count, report.rollback_count, report.rewound_step_count) == (0, 1, 0)
     assert report.recomputed_step_count >= 19
+
+
+@pytest.mark.parametrize("node", ["worker:2", "worker:4"])
+def test_last_step_follows_the_end_of_the_data_in_the_log(records, node):
+    first, *others = select_records(records, "worker_step", node=node, generation=2)
+    for record in others + select_records(records, "data_ended", node=node):
+        record["event"] = "unknown"
+    for record in records[records.index(first) :]:
+        record["sequence"] += record["node"] == node
+    ended = first | {"event": "data_ended", "step": 20, "sequence": first["sequence"] - 1}
+    records.insert(records.index(first), ended | {"script_ms": 0})
+    assert not [item for item in verify_records(records).violations if "rewind" in item]
+
+
+def test_process_may_rejoin_after_a_successor_that_never_pushed(records):
+    first = select_records(records, "worker_step", node="worker:2", generation=2)[0]
+    first["event"] = "unknown"
+    assert_violation(verify_records(records), "successor of worker:2 continued at step 20")
+    records.append(first | {"incarnation": "killed", "sequence": 0})
+    assert not [item for item in verify_records(records).violations if "rewind" in item]

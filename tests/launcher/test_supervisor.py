@@ -20,7 +20,7 @@ def test_relay_restarts_after_the_exit_of_a_worker_that_is_lost_with_its_predece
         return supervisor.wait_for_exits(0) + supervisor.wait_for_exits(0)
 
     launch, cluster = (
-        mock.Mock(),
+        mock.Mock(get_return_code=lambda: None),
         ClusterSection(worker_count=3, shard_count=1, failure_timeout_s=3),
     )
     launch.connection.config.cluster = cluster

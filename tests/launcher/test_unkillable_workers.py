@@ -13,7 +13,7 @@ from ltps.launcher.supervisor import Supervisor
 def test_killed_worker_without_an_outcome_is_not_awaited_after_the_end(monkeypatch):
     times = itertools.count(step=0.1)
     monkeypatch.setattr(supervisor_module, "time", mock.Mock(monotonic=lambda: next(times)))
-    launch, fork_server = mock.Mock(), mock.Mock()
+    launch, fork_server = mock.Mock(), mock.Mock(get_return_code=lambda: None)
     settings = {"job": {"script": "train.py"}, "cluster": {"worker_count": 1, "shard_count": 1}}
     launch.connection.config = JobConfig.model_validate(settings)
     supervisor = Supervisor(launch, {"worker": fork_server}, mock.Mock())

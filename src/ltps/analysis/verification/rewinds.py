@@ -80,6 +80,8 @@ class RewindAudit:
         if isinstance(event, DataEnded):
             pushes.has_ended = True
         else:
+            if pushes.first_step == pushes.stop_step:  # `data_ended` precedes a last step.
+                pushes.first_step = pushes.resent_stop_step = step
             pushes.stop_step = step + 1
             pushes.resent_stop_step = step + 1 if event.is_resent else pushes.resent_stop_step
 
@@ -139,6 +141,12 @@ class RewindAudit:
 
     def _check_successors(self, started: GenerationStarted) -> Iterator[str]:
         """A later process of the same worker logs its absence, or continues after a move."""
+        # No log shows the generation of a process that was lost before its first push.
+        lost_nodes = {
+            log.node
+            for log in self._history.list_logs("worker:")
+            if not any(log in pushes for pushes in self._pushes.values())
+        }
         for index in started.successors:
             steps = [
                 started.first_step
@@ -147,7 +155,10 @@ class RewindAudit:
                 for log, pushes in self._pushes[started.generation].items()
                 if parse_node_index(log.node) == index
             ]
-            if (step := min(steps, default=started.first_step)) != started.first_step:
+            step = min(steps, default=started.first_step)
+            if step < started.first_step or (
+                step > started.first_step and f"worker:{index}" not in lost_nodes
+            ):
                 yield f"the successor of worker:{index} continued at step {step}"
 
     def _list_earlier_pushes(self, started: GenerationStarted, log: ProcessLog) -> list[_Pushes]:
