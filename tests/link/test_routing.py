@@ -128,6 +128,18 @@ def test_lossy_link_is_bypassed_until_it_works_again(seed):
 
 
 @pytest.mark.parametrize(
+    ("sites", "expected"), [("abcc", []), ("abbc", [("server:1", "server:2", "loss")])]
+)
+def test_lossy_flow_stays_off_other_site_links_while_those_are_the_bottleneck(sites, expected):
+    network, (sender, *_) = create_mesh(sites, site_mbit=20)
+    network.get_flow_loss = lambda source, destination, _: (
+        0.15 * ((source.site, destination.index) == ("a", 1))
+    )
+    run_steps(network, 50)
+    assert list_changes(sender) == expected
+
+
+@pytest.mark.parametrize(
     "conditions",
     [{"loss": 0.2}, {"burst_probability": 0.005}, {"site_mbit": 5, "queue_size": 9000}],
 )

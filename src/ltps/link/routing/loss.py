@@ -15,6 +15,7 @@ from ltps.link.routing.routes import Route
 _MIN_WINDOW_COUNT = 200
 """Of resolved datagrams."""
 _LOSS_FACTOR, _LOSS_MARGIN = 1.5, 0.06
+_MAX_BUSY_FRACTION, _HEAVY_LOSS_FRACTION = 0.05, 0.4
 PROBE_INTERVAL_S, PROBE_COUNT = 0.02, 8
 """A comparison sends so many probes on each route in each round."""
 _BLOCK_ROUND_COUNT = 4
@@ -26,13 +27,21 @@ class LossyFlow(NamedTuple):
     remote: Remote
     loss_fraction: float
     neighbor_loss_fraction: float
+    busy_fraction: float
+    """Of the time, in which the sender's data waited for the flow's bottleneck."""
+
+    def may_use_third_site(self) -> bool:
+        """That doubles its load on the site links, which costs more than repairs if they bind."""
+        return self.busy_fraction < _MAX_BUSY_FRACTION or self.loss_fraction > _HEAVY_LOSS_FRACTION
 
 
 @dataclass(slots=True)
 class _Window:
     total: int = 0
     lost_count: int = 0
-    """The connection's counts at the start of the window."""
+    limited_s: float = 0.0
+    """The connection's and its path's counters at `start_time`."""
+    start_time: float = -math.inf
     fractions: tuple[float, ...] = ()
     """Of the last two windows."""
 
@@ -41,13 +50,13 @@ class LossMonitor:
     def __init__(self) -> None:
         self._windows: dict[Remote, _Window] = {}
 
-    def restart_window(self, remote: Remote) -> None:
-        self._windows[remote] = _Window(*_read_counts(remote))
+    def restart_window(self, remote: Remote, now: float) -> None:
+        self._windows[remote] = _Window(*_read_counts(remote), _read_limited_s(remote), now)
 
     def remove_remote(self, remote: Remote) -> None:
         self._windows.pop(remote, None)
 
-    def list_lossy_flows(self, remotes: Iterable[Remote]) -> list[LossyFlow]:
+    def list_lossy_flows(self, remotes: Iterable[Remote], now: float) -> list[LossyFlow]:
         """Return, worst first, those whose last two windows stand out. One has just ended."""
         updated = []
         for remote in remotes:
@@ -55,16 +64,23 @@ class LossMonitor:
             window = self._windows.get(remote) or _Window()
             if (count := total - window.total) >= _MIN_WINDOW_COUNT:
                 fractions = *window.fractions[-1:], (lost_count - window.lost_count) / count
-                self._windows[remote] = _Window(total, lost_count, fractions)
-                updated += [(remote, fractions)] if len(fractions) == 2 else []
+                limited_s = _read_limited_s(remote)
+                self._windows[remote] = _Window(total, lost_count, limited_s, now, fractions)
+                if len(fractions) == 2:
+                    busy_fraction = (limited_s - window.limited_s) / (now - window.start_time)
+                    updated.append((remote, fractions, busy_fraction))
         latest = [window.fractions[-1] for window in self._windows.values() if window.fractions]
         reference = max(statistics.median_low(latest or [0.0]), 0.0)
         flows = [
-            LossyFlow(remote, statistics.fmean(fractions), reference)
-            for remote, fractions in updated
+            LossyFlow(remote, statistics.fmean(fractions), reference, busy_fraction)
+            for remote, fractions, busy_fraction in updated
             if min(fractions) > _LOSS_FACTOR * reference + _LOSS_MARGIN
         ]
         return sorted(flows, key=lambda flow: -flow.loss_fraction)
+
+
+def _read_limited_s(remote: Remote) -> float:
+    return remote.path["limited_s"].item(0)
 
 
 def _read_counts(remote: Remote) -> tuple[int, int]:

@@ -180,15 +180,19 @@ class Router:
             interval_s = max(interval_s, float(remote.connection["rtt"]))
             state.round_time = self._now + min(interval_s, _MAX_ROUND_S)
 
-    def _list_candidates(self, remote: Remote, state: _PeerState) -> list[Route]:
+    def _list_candidates(
+        self, remote: Remote, state: _PeerState, has_third_site: bool = True
+    ) -> list[Route]:
         """Return, cheapest first, of each kind of route one that has answered, or the next one.
 
+        The kinds are another port, and a server of the peer's, this process's or a third site.
         A peer takes the source of its first datagram for the sender's address, so the source port
         changes only after contact.
         """
         port_count = PORT_COUNT if remote.connection["has_contact"] else 0
-        kinds = [[Route(None, index) for index in range(1, port_count)], [], []]
-        sites = {label.site for label in (self._endpoint.get_label(), remote.get_label()) if label}
+        kinds = [[Route(None, index) for index in range(1, port_count)], [], [], []]
+        labels = remote.get_label(), self._endpoint.get_label()
+        sites = [label.site if label else None for label in labels]
         if self._servers is None:
             peers = ((other, other.peer) for other in self._remotes.values())
             self._servers = [
@@ -196,12 +200,12 @@ class Router:
             ]
         for server, site in self._servers:
             if server is not remote and server not in self._outages:
-                kinds[1 if site in sites else 2].append(Route(server))
+                kinds[1 + [*sites, site].index(site)].append(Route(server))
         state.round_count += 1
         # Each pair starts at another server, which spreads the forwarded traffic.
         offset = state.round_count + int.from_bytes(self._endpoint.peer_id[:2] + remote.peer_id[:2])
         candidates = [DIRECT_ROUTE]
-        for routes in kinds:
+        for routes in kinds[: 3 + has_third_site]:
             if routes := [route for route in routes if route != state.route]:
                 answered = [route for route in routes if route in state.answer_counts]
                 candidates += answered or [routes[offset % 65521 % len(routes)]]
@@ -210,7 +214,7 @@ class Router:
     def _check_losses(self) -> None:
         """A comparison costs thousands of probes, so only one runs at a time."""
         self._loss_check_time = self._now + _LOSS_CHECK_INTERVAL_S
-        self._lossy_flows = self._losses.list_lossy_flows(self._remotes.values())
+        self._lossy_flows = self._losses.list_lossy_flows(self._remotes.values(), self._now)
         self._compare_next_flow()
 
     def _compare_next_flow(self) -> None:
@@ -220,7 +224,8 @@ class Router:
                 continue
             state = self._states.setdefault(flow.remote, _PeerState())
             if self._now >= state.comparison_time:
-                self._start_comparison(flow, self._list_candidates(flow.remote, state), False)
+                routes = self._list_candidates(flow.remote, state, flow.may_use_third_site())
+                self._start_comparison(flow, routes, False)
 
     def _start_comparison(self, flow: LossyFlow, routes: list[Route], is_return: bool) -> None:
         routes = [self._states[flow.remote].route, *routes]
@@ -294,7 +299,7 @@ class Router:
         state.route = route
         state.answer_counts.clear()
         self._routes.set_route(remote, route, now)
-        self._losses.restart_window(remote)
+        self._losses.restart_window(remote, now)
         if self._comparison and self._comparison.flow.remote is remote:
             self._comparison = None
         forwarder = route.forwarder.get_name() if route.forwarder else None
