@@ -211,3 +211,11 @@ def test_consecutive_expensive_batches_explain_one_miss_each(monkeypatch, stalen
 def test_step_waits_at_the_bound_for_what_a_lost_worker_had_pending():
     """Worker 5 is killed after step 4 has closed with it, and step 6 waits for the rest."""
     assert run_seed(10004488, has_restarts=True, is_sequential=True)[0] == []
+
+
+def test_synchronous_step_waits_two_timeouts_for_a_successor():
+    faults = [Fault("kill", "worker:5", 10, 0.2)]
+    result = run_job({"sync.staleness_bound": 0}, faults)
+    assert find_longest_step(result)["interval_ms"] > 2000
+    assert_cause(result, "worker:5 (1 of 6")
+    assert_longer_miss_is_unexplained(result, 1000)

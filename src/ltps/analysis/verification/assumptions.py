@@ -25,6 +25,8 @@ MAX_WORKER_WEIGHT = 2
 """The loss limit counts chunks, so a worker that delayed a step may weigh more than others."""
 SLOW_WORKERS = "slow, starting or absent workers"
 MAX_SERVER_HOP_COUNT = 3
+SUCCESSOR_TIMEOUT_COUNT = 2
+"""In failure timeouts: at a staleness bound of 0, an eviction waits this long for a successor."""
 MIN_BUSY_DEADLINE_FRACTION = 0.25
 MAX_LOSS_FRACTION = 0.8
 """Higher loss is an outage, whose duration is measured."""
@@ -103,6 +105,10 @@ class DeadlineMiss(MissWindow):
         outages, generation = self._evidence.outages, self._generation
         total_ms = outages.get_detection_ms(generation, node)
         total_ms += self._measure_leader_absence_ms(node) or 0
+        may_rewind = self._history.get_settings(generation).checkpoint.rewind
+        is_held = may_rewind and not self._settings.staleness_bound and not is_server(node)
+        if is_held and outages.was_lost(node):
+            total_ms += SUCCESSOR_TIMEOUT_COUNT * outages.get_timeout_ms(generation)
         for log, participation in self._evidence.participations.items():
             last_step = participation.spans[-1][1]
             if log.node == node and last_step <= self._step and self._is_last_incarnation(log):

@@ -38,10 +38,16 @@ class DataSettings(msgspec.Struct, frozen=True):
     scope: str = "global"
 
 
+class CheckpointSettings(msgspec.Struct, frozen=True):
+    rewind: bool = False
+    """Releases up to 0.4 have no rewinds."""
+
+
 class Settings(msgspec.Struct):
     sync: SyncSettings
     cluster: ClusterSettings
     data: DataSettings = DataSettings()
+    checkpoint: CheckpointSettings = CheckpointSettings()
 
 
 @dataclass(eq=False)
