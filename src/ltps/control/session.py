@@ -109,7 +109,7 @@ class SessionNode:
             self._reachability.send_probes()
             self._check_leader_timeout()
             self._handle_tick()
-        elif not self._generation and self._count_probed_servers() > self._reported_server_count:
+        elif not self._generation and self._has_unreported_probes():
             self._idle_tick_count = 0  # A generation may be waiting for this report.
             self._send_heartbeat(now)
         return self._next_tick
@@ -198,8 +198,13 @@ class SessionNode:
         if self._leader is not None:
             self._network.send_message(self._leader, registration)
 
+    def _has_unreported_probes(self) -> bool:
+        is_new = self._count_probed_servers() > self._reported_server_count
+        return is_new and not self._network.count_pending_probes()
+
     def _count_probed_servers(self) -> int:
-        return 0 if self._network.count_pending_probes() else self._probed_server_count
+        """A lost server stays in the list, and its probe never ends."""
+        return max(self._probed_server_count - self._network.count_pending_probes(), 0)
 
     def _send_heartbeat(self, now: float) -> None:
         is_answered = self._is_registered and self._reply.sequence == self._sequence
