@@ -38,15 +38,13 @@ class Detours(msgspec.Struct):
         elif event.reason == "recovered" and (outage := self.by_flow.get(f"{flow} unreachable")):
             outage.end_time = outage.end_time or header.time
 
-    def list_findings(
-        self, node_sites: Mapping[str, str], known: list[BiasFinding]
-    ) -> list[BiasFinding]:
+    def list_findings(self, known: list[BiasFinding]) -> list[BiasFinding]:
         """Return the lossy links that no finding of `known` covers."""
         subjects = {finding.subject for finding in known}
         lossy = [
             item
             for item in self.by_flow.values()
-            if item.event.reason == "loss" and not subjects & {*_list_subjects(item, node_sites)}
+            if item.event.reason == "loss" and not subjects & {*_list_subjects(item)}
         ]
         return [
             BiasFinding(
@@ -57,11 +55,10 @@ class Detours(msgspec.Struct):
                 max(min(item.step for item in items) - 1, 0),
                 max(item.step for item in items),
             )
-            for subject, items in _group_detours(lossy, node_sites).items()
+            for subject, items in _group_detours(lossy).items()
         ]
 
     def describe_outages(self, processes: Mapping[str, ProcessSummary]) -> list[str]:
-        sites = {process.header.node: process.header.site for process in processes.values()}
         outages = [
             item
             for item in self.by_flow.values()
@@ -73,23 +70,23 @@ class Detours(msgspec.Struct):
             f"{subject} failed at {format_clock_time(min(item.time for item in items))}, and its "
             f"traffic {'went' if all(item.end_time for item in items) else 'goes'} "
             + (f"through {name}" if (name := items[0].event.forwarder) else "from another port")
-            for subject, items in _group_detours(outages, sites).items()
+            for subject, items in _group_detours(outages).items()
         ]
 
 
-def _list_subjects(detour: Detour, node_sites: Mapping[str, str]) -> list[str]:
+def _list_subjects(detour: Detour) -> list[str]:
     """Return its link, its pair of sites, and their ends."""
     source, peer = f"site:{detour.site}", detour.event.peer
-    sites = format_link(source, f"site:{node_sites.get(peer)}")
+    sites = format_link(source, f"site:{detour.event.peer_site}")
     return [format_link(source, peer), sites, source, peer]
 
 
-def _group_detours(detours: list[Detour], sites: Mapping[str, str]) -> dict[str, list[Detour]]:
+def _group_detours(detours: list[Detour]) -> dict[str, list[Detour]]:
     """Group them by pair of sites if that has several destinations, and otherwise by link."""
     groups = defaultdict(list)
     for detour in detours:
-        groups[_list_subjects(detour, sites)[1]].append(detour)
+        groups[_list_subjects(detour)[1]].append(detour)
     return {
-        _list_subjects(items[0], sites)[len({item.event.peer for item in items}) > 1]: items
+        _list_subjects(items[0])[len({item.event.peer for item in items}) > 1]: items
         for items in groups.values()
     }

@@ -118,7 +118,7 @@ def find_bias(summary: JobSummary, series: DeliverySeries) -> list[BiasFinding]:
     for first, last in summary.relayed_ranges:
         senders -= {f"worker:{index}" for index in range(first, last + 1)}
     findings = detect_bias(series, node_sites, summary.list_hosts, senders, summary.get_step())
-    findings += summary.detours.list_findings(node_sites, findings)
+    findings += summary.detours.list_findings(findings)
     for finding in findings:
         finding.times = summary.step_history.estimate_times(finding.first_step, finding.last_step)
     return findings

@@ -80,6 +80,7 @@ class RouteChanged(Event, tag="route_changed"):
     """From now on, this process's datagrams for `peer` take another route."""
 
     peer: str
+    peer_site: str | None
     forwarder: str | None
     """The server that forwards them, or None for the direct path."""
     port_index: int

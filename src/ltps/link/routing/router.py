@@ -304,6 +304,7 @@ class Router:
             self._comparison = None
         forwarder = route.forwarder.get_name() if route.forwarder else None
         fractions = (flow.loss_fraction, flow.neighbor_loss_fraction) if flow else (0.0, 0.0)
+        site = label.site if (label := remote.get_label()) else None
         self._events.emit(
-            RouteChanged(remote.get_name(), forwarder, route.port_index, reason, *fractions)
+            RouteChanged(remote.get_name(), site, forwarder, route.port_index, reason, *fractions)
         )
