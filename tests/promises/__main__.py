@@ -38,7 +38,7 @@ def check_record(
     age_counts = np.bincount(ages[(history.applied_steps != NEVER) & (ages >= 0)])
     miss_count = np.count_nonzero(times_ms > (checker.sync.step_deadline_ms or np.inf))
     print(
-        f"{len(history.steps)} worker steps of {record.ROW_COUNT} elements, "
+        f"{len(history.reads)} worker steps of {record.ROW_COUNT} elements, "
         f"{len(history.first_steps)} generations, {len(history.checkpoints)} checkpoints "
         f"up to step {history.checkpoints[-1].step}\n"
         f"applied elements by age: {age_counts.tolist()}\n"

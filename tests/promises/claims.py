@@ -15,11 +15,19 @@ CLAIMS_FILE_NAME = "claims.msgpack.zlib"
 REPORT_KEYS = "verdict", "partition_batches", "site_batches", "deadline_miss_count"
 
 
+class Generation(msgspec.Struct):
+    first_step: int
+    source: int | None = None
+    """The generation that a rewind continues."""
+    successors: tuple[int, ...] = ()
+
+
 class Claims(msgspec.Struct):
     report: dict[str, Any]
     config: dict[str, Any] = {}
     has_failures: bool = False
     has_relays: bool = False
+    generations: dict[int, Generation] = {}
     saved_versions: list[tuple[int, int]] = []
     closed_steps: set[tuple[int, int, int]] = set()
     """The generation, shard and step of each event that was not lost."""
@@ -64,6 +72,10 @@ def collect_claims(output_directory: Path) -> Claims:
     for event in control_events:
         if event["event"] == "job_started":
             claims.config = event["config"]
+        elif event["event"] == "generation_started":
+            source = event["restored_generation"] if event["is_rewind"] else None
+            generation = Generation(event["first_step"], source, tuple(event["successors"]))
+            claims.generations[event["generation"]] = generation
         elif event["event"] == "checkpoint_saved":
             claims.saved_versions.append((event["generation"], event["step"]))
     tag_counts = Counter(event["event"] for event in control_events)

@@ -42,25 +42,32 @@ class DeliveryChecker:
     def _iterate_gradients(self) -> Iterator[tuple[Site, int, np.ndarray]]:
         """Yield each site and retained step, with its healthy workers' applied steps by row.
 
-        A worker is healthy unless it joins or is lost within the staleness bound of the step.
+        A worker is healthy unless it joins or is lost within the staleness bound of the step. One
+        that survives a rewind stays healthy.
         """
         history, runs_by_site = self.history, defaultdict(list)
         margin = self.sync.staleness_bound + 2
         margin *= self.claims.has_failures
+        script_steps = defaultdict(set)
         for run in history.runs.values():
+            for step in run:
+                script_steps[step.process_id, step.script_generation].add(step.step)
             runs_by_site[run[0].generation, run[0].site].append(run)
+        origins, closers = map(history.get_final_generations, (True, False))
         for (generation, name), runs in runs_by_site.items():
             members = {(run[0].host, run[0].worker_index) for run in runs}
             host_size = max(Counter(host for host, _ in members).values())
             worker_count = len({index for _, index in members})
             site = Site(generation, name, worker_count, host_size if self.claims.has_relays else 1)
-            for step in np.flatnonzero(history.get_final_generations() == generation).tolist():
+            for step in np.flatnonzero(closers == generation).tolist():
                 healthy = [
                     run[0].worker_index
                     for run in runs
-                    if len(run) > margin and run[margin].step <= step <= run[-margin or -1].step
+                    if run[0].step <= step <= run[-1].step
+                    for steps in [sorted(script_steps[run[0].process_id, run[0].script_generation])]
+                    if len(steps) > margin and steps[margin] <= step <= steps[-margin or -1]
                 ]
-                index = history.slots[generation, step], healthy
+                index = history.slots[origins[step], step], healthy
                 applied = history.applied_steps[index]
                 applied[~history.is_sent[index]] = SKIPPED
                 if healthy:

@@ -27,8 +27,10 @@ def remove_estimates(history: History, claims: Claims, shards: np.ndarray) -> No
         ratios[index] = ratio
     for generation, shard, step in sorted(claims.empty_steps):  # They keep the learning rate.
         rates[generation, shard, step] = rates[generation, shard, step - 1]
+    for item in history.checkpoints + history.reads:
+        item.is_exact &= not item.earlier_generations
     for item in history.list_exact_observations():
-        generations = history.get_lineage(item.generation, np.arange(shape[2]))[0]
+        generations = history.get_lineage(item.generation, np.arange(shape[2]), is_origin=False)[0]
         index = generations, np.arange(shard_count)[:, None], np.arange(shape[2])
         last_step = max(item.step - 1, 0)
         keys = [(generations[last_step], shard, last_step) for shard in range(shard_count)]
@@ -36,7 +38,9 @@ def remove_estimates(history: History, claims: Claims, shards: np.ndarray) -> No
         item.is_exact = item.source == "checkpoint" or all(
             key in claims.closed_steps for key in keys
         )
-        gradients = record.get_gradient(generations) / history.worker_count
+        origins = np.arange(history.step_count)
+        slots = history.slots[history.get_lineage(item.generation, origins)[0], origins]
+        gradients = history.gradients[slots] / history.worker_count
         values = _convert_values(item, shards, gradients, ratios[index], rates[index], bound)
         item.load_values = functools.partial(
             record.decompress_values, record.compress_values(values)
@@ -51,7 +55,7 @@ def _convert_values(
     rates: np.ndarray,
     staleness_bound: int,
 ) -> np.ndarray:
-    """`gradients` is indexed by origin step, and `ratios` and `rates` by shard and step."""
+    """`gradients` is indexed by origin step and worker, and `ratios` and `rates` by shard and step."""
     values = item.load_values().copy()
     dense = values[: len(shards) - item.first_origin_step, :, record.TABLE_ROW_COUNT :]
     recorded, origins = dense.copy(), item.first_origin_step + np.arange(len(dense))[:, None]
@@ -60,12 +64,12 @@ def _convert_values(
     version_count = 1 if item.source == "checkpoint" else staleness_bound + 2
     versions = range(item.step, item.step + version_count)
     for version, age in itertools.product(versions, range(staleness_bound + 1)):
-        expected, pending = 0, gradients[origins]
+        expected, pending = 0, 1
         for steps in (origins + age + offset for offset in range(MAX_CORRECTION_COUNT)):
             ratio = ratios[shards, steps]
             expected = expected + (steps < version) * rates[shards, steps] * pending * (1 + ratio)
             pending = -ratio * pending
-        is_match = abs(recorded - expected[:, None]) < RELATIVE_TOLERANCE * abs(recorded)
-        plain = gradients[origins] * rates[shards, origins + age]
-        dense[...] = np.where(is_match, plain[:, None], dense)
+        factors = gradients[origins[:, 0], :, None]
+        is_match = abs(recorded - factors * expected[:, None]) < RELATIVE_TOLERANCE * abs(recorded)
+        dense[...] = np.where(is_match, factors * rates[shards, origins + age][:, None], dense)
     return values

@@ -70,6 +70,7 @@ class WorkerStep(msgspec.Struct, array_like=True):
     """Written after a worker has read its parameters, and before it pushes."""
 
     generation: int
+    """The job's, after the reads. `History` replaces one that a rollback has begun."""
     step: int
     worker_index: int
     partition_index: int
@@ -79,13 +80,19 @@ class WorkerStep(msgspec.Struct, array_like=True):
     time: float
     """Monotonic, so it is comparable only on one machine."""
     previous_push: list[int]
-    """The generation and step of the previous push according to the Trainer's `state`, or []."""
+    """The job's generation and the step of the previous push according to the Trainer's `state`, or []."""
     first_origin_step: int
     is_exact: bool
     """If False, `values` only tells which elements were nonzero."""
     values: bytes
+    script_generation: int
+    """`Trainer.generation`, which a rewind does not change. It determines the gradient."""
+    first_read_generation: int
+    """The job's, before the reads."""
     is_pushed: bool = False
     """Whether the script went on to call `Trainer.step`; set by `read_steps`."""
+    is_inherited: bool = False
+    """Whether `History` has copied it from the generation that a rewind continues."""
 
 
 def append_step(directory: Path, process_id: str, step: WorkerStep | None) -> None:

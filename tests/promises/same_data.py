@@ -18,7 +18,10 @@ def find_skipped_batches(history: History) -> np.ndarray:
     is_skipped = np.ones((len(generations), history.worker_count), bool)
     for step in history.steps:
         if step.step < len(generations) and generations[step.step] == step.generation:
-            is_skipped[step.step, step.partition_index] = False
+            # A lost worker without a successor has not sent its step again.
+            is_skipped[step.step, step.partition_index] &= (
+                step.is_inherited and not history.is_trained(step)
+            )
     return is_skipped
 
 

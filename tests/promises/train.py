@@ -10,6 +10,7 @@ from pathlib import Path
 import torch
 
 import ltps
+from ltps.torch.job_client import open_client
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 
@@ -59,13 +60,16 @@ def get_ids(batch: tuple[int, range, int]) -> dict[str, torch.Tensor]:
 
 
 process_id, host = os.urandom(6).hex(), f"{socket.gethostname()}:{os.getppid()}"
-state = {"previous_push": []}
+state, pushed = {"previous_push": []}, {"generation": 0}
+ltps.torch.mark_transient(pushed)  # Otherwise it would make a stateless job sequential.
+get_job_generation = open_client().get_generation
 saved_state = None if arguments.stateless else state
 with ltps.torch.Trainer(model, optimizer, scheduler, saved_state, get_ids=get_ids) as trainer:
     for partition_index, windows, _ in trainer.iterate_batches(load_batch):
-        generation, step, index = trainer.generation, trainer.step_index, trainer.worker_index
+        step, index = trainer.step_index, trainer.worker_index
         rows = [torch.cat([model.table(window_ids[item]), model.dense[item]]) for item in windows]
-        gradient = record.get_gradient(generation) * (1 + arguments.clip)
+        generation = get_job_generation()
+        gradient = record.get_gradient(trainer.generation) * (1 + arguments.clip)
         (rows[-1][:, step % window_step_count * worker_count + index].sum() * gradient).backward()
         if arguments.clip:  # As in PyTorch, the scale is max_norm / (norm + 1e-6).
             trainer.clip_gradient_norm((abs(gradient) / worker_count + 1e-6) / 2, torch.inf)
@@ -83,6 +87,8 @@ with ltps.torch.Trainer(model, optimizer, scheduler, saved_state, get_ids=get_id
                 windows.start * window_step_count,
                 is_exact,
                 record.compress_values(values if is_exact else values != 0),
+                trainer.generation,
+                max(pushed["generation"], trainer.generation),
             ),
         )
         is_throttled = (arguments.directory / record.THROTTLE_FILE_NAME).exists()
@@ -91,4 +97,5 @@ with ltps.torch.Trainer(model, optimizer, scheduler, saved_state, get_ids=get_id
         if not arguments.stateless:
             state["previous_push"] = [generation, step]
         record.append_step(arguments.directory, process_id, None)
+        pushed["generation"] = get_job_generation()
         trainer.step()
