@@ -115,7 +115,11 @@ class PromiseChecker:
                 earlier = self._find_wrong_elements(
                     dataclasses.replace(read, generation=generation)
                 )
-                is_wrong = self._spread_over_rows(np.any([*earlier.values()], axis=0))
+                is_wrong = np.any([*earlier.values()], axis=0)
+                if (offset := read.step - 1 - read.first_origin_step) >= 0:
+                    # That generation may have ended before it applied the previous step.
+                    is_wrong[offset] |= ~read.load_values()[offset].any(axis=0)
+                is_wrong = self._spread_over_rows(is_wrong)
                 masks = {name: mask & is_wrong for name, mask in masks.items()}
             for name, mask in masks.items():
                 if mask.any():
@@ -161,9 +165,9 @@ class PromiseChecker:
                 yield f"checkpoint lacks a gradient: {checkpoint.describe_element(mask)}"
             sizes = np.count_nonzero(values[: checkpoint.step], axis=2)
             if (is_partial := (sizes > 0) & (sizes < record.ROW_COUNT)).any():
-                yield f"partial batch: {checkpoint.step=} (step, worker)={np.argwhere(is_partial)[0]}"
+                yield f"partial batch: {checkpoint.step=} index={np.argwhere(is_partial)[0]}"
             if history.is_sequential and not sizes.all():
-                yield f"absent batch: {checkpoint.step=} (step, worker)={np.argwhere(sizes == 0)[0]}"
+                yield f"absent batch: {checkpoint.step=} index={np.argwhere(sizes == 0)[0]}"
         for generation, first_step in history.first_steps.items():
             steps = (step for step in history.steps if not step.is_inherited)
             start_time = min(
@@ -178,7 +182,7 @@ class PromiseChecker:
         yield from self._check_states()
 
     def _check_states(self) -> Iterator[str]:
-        """Every step of a sequential job has the `state` of its worker's surviving previous step."""
+        """A step of a sequential job has the `state` of its worker's surviving previous step."""
         history = self.history
         for step in history.steps[: len(history.reads)] if history.is_sequential else ():
             generation, previous_step = step.previous_push or (0, -1)

@@ -194,6 +194,21 @@ class TracedCluster:
         assert result.returncode == 0 or self._get_status()["state"] == "finished", result.stderr
         self._signal_node(node, signal.SIGKILL)
 
+    def move_worker(self) -> None:
+        """Add a host of spares, and move a worker of its site there."""
+        node, name = self._choose_node("worker"), f"spare-{os.urandom(4).hex()}"
+        self._jobs.start_node(
+            self._job_file,
+            name,
+            site=node["site"],
+            worker_count=self._settings["cluster.worker_count"] // len(SITES),
+            faults=self._jobs.write_faults(self._rules, self._seed),
+        )
+        command = "drain", self._hosts["a"].output_directory, f"worker:{node['index']}"
+        wait_until(
+            lambda: self._has_exited() or not run_ltps(*command, expected_exit_code=None).returncode
+        )
+
     def kill_coordinator(self) -> None:
         self._signal_node(self._choose_node("coordinator"), signal.SIGKILL)
 

@@ -55,7 +55,7 @@ def _convert_values(
     rates: np.ndarray,
     staleness_bound: int,
 ) -> np.ndarray:
-    """`gradients` is indexed by origin step and worker, and `ratios` and `rates` by shard and step."""
+    """`gradients` is by origin step and worker, and `ratios` and `rates` by shard and step."""
     values = item.load_values().copy()
     dense = values[: len(shards) - item.first_origin_step, :, record.TABLE_ROW_COUNT :]
     recorded, origins = dense.copy(), item.first_origin_step + np.arange(len(dense))[:, None]

@@ -80,7 +80,7 @@ class WorkerStep(msgspec.Struct, array_like=True):
     time: float
     """Monotonic, so it is comparable only on one machine."""
     previous_push: list[int]
-    """The job's generation and the step of the previous push according to the Trainer's `state`, or []."""
+    """The job's generation and the step of the previous push, from the Trainer's `state`; or []."""
     first_origin_step: int
     is_exact: bool
     """If False, `values` only tells which elements were nonzero."""

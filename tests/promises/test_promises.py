@@ -51,6 +51,7 @@ COMPACT = {"transport.encoding": "compact"}
 RELAYS = {"transport.host_relay": True}
 DIRECT_WORKERS = {"transport.host_relay": False}
 SPARE_SERVERS = {"cluster.server_count": 6}
+NO_REWINDS = {"checkpoint.rewind": False}
 STATELESS = {"job.arguments": ["--stateless"]}
 ROW_SETTINGS = {
     "shared_rows": {
@@ -150,6 +151,13 @@ def test_training_waits_for_a_partition_without_a_reader(jobs):
     [
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK, False, id="processes"),
         pytest.param(PROCESS_FAILURES, ONE_ROW_PER_CHUNK | STATELESS, False, id="rejoins"),
+        pytest.param(PROCESS_FAILURES[:4], ONE_ROW_PER_CHUNK | NO_REWINDS, False, id="rollbacks"),
+        pytest.param(
+            PROCESS_FAILURES[:4],
+            ONE_ROW_PER_CHUNK | STATELESS | NO_REWINDS,
+            False,
+            id="rejoins_without_rewinds",
+        ),
         pytest.param(DISK_FAILURES, NO_PARITY | COMPACT, False, id="disks"),
         pytest.param(HOST_FAILURES, PRIVATE_ROWS | COMPACT, True, id="hosts"),
         pytest.param(
@@ -170,6 +178,15 @@ def test_promises_hold_through_failures(jobs, failures, settings, is_multi_host)
     settings = {**settings, "job.step_count": 140}
     cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, is_multi_host=is_multi_host)
     job = cluster.run_job(failures)
+    assert cluster.create_checker().find_violations() == []
+    job.verify_logs()
+
+
+def test_promises_hold_through_worker_moves(jobs):
+    settings = {**ONE_ROW_PER_CHUNK, **PRIVATE_ROWS, "job.step_count": 300}
+    cluster = TracedCluster(jobs, settings, LOSSY_NETWORK, is_multi_host=True)
+    job = cluster.run_job([TracedCluster.move_worker, TracedCluster.kill_worker])
+    assert job.read_events("worker_moved")
     assert cluster.create_checker().find_violations() == []
     job.verify_logs()
 

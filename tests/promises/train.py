@@ -18,6 +18,8 @@ from tests.promises import record
 
 MAX_EXACT_WORKER_COUNT = 6
 """Larger jobs record the exact values of one worker per step."""
+CLIPPED_NORM = 4
+"""That of one parameter's gradient, since the others differ between the workers after a rewind."""
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("directory", type=Path)
@@ -40,6 +42,7 @@ model.table = torch.nn.Embedding.from_pretrained(
 model.dense = torch.nn.ParameterList(
     torch.zeros(record.DENSE_ROW_COUNT, record.ROW_WIDTH) for _ in range(window_count)
 )
+model.largest = torch.nn.ParameterList([torch.zeros(worker_count)])  # Its rows follow the others.
 optimizer = torch.optim.SGD(model.parameters(), lr=1, maximize=True)
 scheduler = torch.optim.lr_scheduler.LambdaLR(
     optimizer, lambda step: float(record.get_learning_rate(step))
@@ -72,7 +75,8 @@ with ltps.torch.Trainer(model, optimizer, scheduler, saved_state, get_ids=get_id
         gradient = record.get_gradient(trainer.generation) * (1 + arguments.clip)
         (rows[-1][:, step % window_step_count * worker_count + index].sum() * gradient).backward()
         if arguments.clip:  # As in PyTorch, the scale is max_norm / (norm + 1e-6).
-            trainer.clip_gradient_norm((abs(gradient) / worker_count + 1e-6) / 2, torch.inf)
+            (model.largest[0][index] * CLIPPED_NORM * worker_count).backward()
+            trainer.clip_gradient_norm((CLIPPED_NORM + 1e-6) / 2, torch.inf)
         values = record.index_by_step(torch.stack(rows).detach().numpy(), worker_count)
         is_exact = has_exact_reads and (
             worker_count <= MAX_EXACT_WORKER_COUNT or step % worker_count == index
