@@ -24,6 +24,11 @@ hosts, kills during a recovery, drains, one-way and two-way partitions, SIGTERM 
 empty, corrupt or old disks. `test_checker.py` plants violations in a real record and requires their
 detection.
 
+A rewind does not change a script's generation, so the script also records the job's, before and after its reads. The checker takes each rewind's first step and
+successors from the logs, and gives it the steps that survivors send again and those that may still be late. An element that was applied before that first step must keep
+its value, and a successor's must have its own gradient. Each row of a read that a rewind interrupts must suit one of the two generations. `test_rewinds.py` rewinds over
+steps that closed early, and plants such bugs.
+
 | Promise | Check |
 |---|---|
 | 1. At most once, also through residuals, relays, aggregators and restarts | Each value decodes as one update that was sent, and never changes; no step is pushed twice |
