@@ -75,6 +75,8 @@ class ProcessMain:
         if not self._launch.is_whole_cluster:
             heap_sizes_mib = {"relay": 24 * self._launch.worker_count, "server": 64, "worker": 96}
             runtime.reserve_heap(heap_sizes_mib.get(self._spec.role, 0))
+            if self._spec.role == "server" and self._launch.server_count <= 4:
+                runtime.start_heap_population()
         niceness = runtime.compute_niceness(self._launch.worker_count + self._launch.server_count)
         os.nice({"worker": niceness, "server": niceness // 2}.get(self._spec.role, 0))
         run_role = {

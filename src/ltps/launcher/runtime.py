@@ -4,6 +4,8 @@ import ctypes
 import math
 import os
 import signal
+import threading
+import time
 
 from ltps.cgroups import read_core_limit
 
@@ -14,6 +16,9 @@ _M_TRIM_THRESHOLD = -1
 _M_TOP_PAD = -2
 _M_MMAP_THRESHOLD = -3
 _M_MMAP_MAX = -4
+_MADV_HUGEPAGE, _MADV_POPULATE_WRITE = 14, 23
+_TOP_PAD_SIZE, _POPULATED_SIZE = 64 << 20, 2 << 20
+_HEAP_POLL_INTERVAL_S = 0.05
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -31,7 +36,7 @@ def configure_allocator() -> None:
         _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
         # A thread's arena unmaps an empty 64 MiB heap unless the padding is at least as large.
-        _libc.mallopt(_M_TOP_PAD, 64 << 20)
+        _libc.mallopt(_M_TOP_PAD, _TOP_PAD_SIZE)
 
 
 def retain_freed_memory() -> None:
@@ -45,6 +50,28 @@ def reserve_heap(size_mib: int) -> None:
     """Take the heap's page faults now. On a new virtual machine they double the first step."""
     blocks = [b"\1" * (8 << 20) for _ in range(min(size_mib, 192) // 8)]
     del blocks
+
+
+def start_heap_population() -> None:
+    """Take the page faults of the heap's later growth on a thread (journal/server-cpu.md).
+
+    That keeps up to 64 MiB more resident, which is too much for a host with many servers.
+    """
+    get_break = ctypes.CFUNCTYPE(ctypes.c_size_t, ctypes.c_ssize_t)(("sbrk", _libc))
+
+    def populate_pages(address: int) -> None:
+        while True:
+            if address + _POPULATED_SIZE > (stop := get_break(0) & -_POPULATED_SIZE):
+                address = min(address, stop)
+                time.sleep(_HEAP_POLL_INTERVAL_S)
+                continue
+            # They fail harmlessly before Linux 5.14, and if the heap has shrunk meanwhile.
+            for advice in _MADV_HUGEPAGE, _MADV_POPULATE_WRITE:
+                _libc.madvise(ctypes.c_void_p(address), _POPULATED_SIZE, advice)
+            address += _POPULATED_SIZE
+
+    address = get_break(0) - _TOP_PAD_SIZE & -_POPULATED_SIZE
+    threading.Thread(target=populate_pages, args=[address], name="ltps-heap", daemon=True).start()
 
 
 def compute_niceness(process_count: int) -> int:
