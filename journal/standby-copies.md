@@ -75,4 +75,5 @@ that its row has had since, so the one that held the row at that version keeps i
 ## What the tests found
 
 - A copy was dropped as soon as a handover was announced, up to 50 steps before it took effect. In the simulator, 11 of 32 second losses rolled back, most for lack of a copy. The old owner now feeds it until its routing ends, and it stays on offer while its successor fills.
+- That delay came from resent steps of 5 ms, by which owners converted the lead of a handover into steps. The lead is now at most the generation's age.
 - A takeover took 3.2 s instead of 0.2 s: the recovery counted a server with two shards twice, and waited for a path probe that did not exist.

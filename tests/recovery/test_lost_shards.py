@@ -93,6 +93,14 @@ def test_loss_of_a_handovers_source_is_rewound():
     assert [item["is_rewind"] for item in list_recoveries(result)] == [True]
 
 
+def test_shard_leaves_its_standby_server_soon_after_the_resent_steps():
+    result = run_with_losses([(19, "server:0")], {"job.step_count": 45})
+
+    assert not result.violations
+    [started], [activated] = list_recoveries(result), result.get_records("shard_activated")
+    assert started["is_rewind"] and activated["step"] < started["first_step"] + 20
+
+
 def test_job_without_standby_copies_rolls_back_and_says_why():
     result = run_with_losses([(13, "server:1")], {"checkpoint.standby_interval_step_count": 0})
 

@@ -184,7 +184,10 @@ class Owner(Hop):
 
     def hold_steps(self, lead_s: float) -> int:
         """Return the earliest possible `stop_step`, and keep it possible until `release_steps`."""
-        lead_step_count = MIN_LEAD_STEP_COUNT + math.ceil(lead_s / max(self._context.step_s, 1e-3))
+        step_count = math.ceil(lead_s / max(self._context.step_s, 1e-3))
+        # A generation may start with resent steps, which are far shorter than those that follow.
+        elapsed_count = self.version - self._context.assignment.first_step
+        lead_step_count = MIN_LEAD_STEP_COUNT + min(step_count, elapsed_count + 1)
         hold_step = max(self.published_version + lead_step_count, self.mover.get_last_move_step())
         self._hold_step, self.mover.planner.is_paused = hold_step, True
         return hold_step + 1
