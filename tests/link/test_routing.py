@@ -71,6 +71,14 @@ def test_cut_link_is_bypassed_until_it_works_again(pairs, seed):
     assert count_forwarded(forwarder) == forwarded_count > 25 * 2 * len(PAYLOAD) / 1500
 
 
+def test_closing_an_endpoint_logs_no_change():
+    network, (sender, *_) = create_mesh("acb")
+    set_site_loss(network, 1, "ab", "ba")
+    run_steps(network, 2)
+    sender.endpoint.close()
+    assert list_changes(sender) == [("server:2", "server:1", "unreachable")]
+
+
 def test_peer_that_was_never_reached_directly_learns_the_senders_own_address():
     network = VirtualNetwork()
     sender, receiver, forwarder = (network.add_process(site, create_config()) for site in "abc")

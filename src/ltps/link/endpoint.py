@@ -142,6 +142,7 @@ class Endpoint:
 
     def close(self) -> None:
         """Free the memory that the kernels allocated."""
+        self._router.close()
         for peer_id in list(self._remotes):
             self.remove_peer(peer_id)
         while self._discovery_remotes:

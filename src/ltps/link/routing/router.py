@@ -110,6 +110,10 @@ class Router:
         if comparison and (comparison.flow.remote is remote or Route(remote) in comparison.routes):
             self._comparison = None
 
+    def close(self) -> None:
+        """Forget the routes without logging, since the log may already be closed."""
+        self._states.clear()
+
     def handle_probe(self, source: Remote, probe: RouteProbe, now: float) -> None:
         if not self._is_enabled or not (origin := self._routes.receive_probe(source, probe)):
             return
