@@ -66,8 +66,11 @@ def run_to_end(simulation):
     simulation.run_until_version(STEP_COUNT - 1)
     servers = [slot for slot in simulation.cluster.select_slots("server") if slot.process]
     planes = [slot.process.node.data_plane for slot in servers]
-    states = [state for plane in planes if plane for state in plane.states.values()]
     result = simulation.run()
+    # The previous owner of a shard that has just moved still holds an older version.
+    states = [state for plane in planes if plane for state in plane.states.values()]
+    states.sort(key=lambda state: int(state.update_counts[0].sum()))
+    states = {state.shard: state for state in states}.values()
     assert not result.violations and result.outcome.exit_code == ExitCode.FINISHED
     return result, {
         (segment, row): state.read_rows(segment, np.array([row])).tobytes()
