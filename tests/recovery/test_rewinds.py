@@ -15,6 +15,7 @@ from ltps.simulation import Fault, WorkloadOptions
 from ltps.simulation.runner import Simulation
 from ltps.simulation.scenario import Scenario, create_config
 from ltps.simulation.workload import CountingWorkload
+from ltps.worker.rotation import PartitionRotation
 
 STEP_COUNT = 30
 FAULT_STEP = 19
@@ -153,3 +154,20 @@ def test_job_with_large_gradients_rolls_back_and_says_why(monkeypatch):
     [started] = list_recoveries(result)
     assert started["first_step"] == 0 and "keeps no gradient of more" in started["rollback_cause"]
     assert values == compute_expected_values()
+
+
+def test_no_survivor_substitutes_for_a_worker_that_awaits_its_successor(monkeypatch):
+    """A script that reads ahead would load that partition, which prevents the rewind."""
+    set_substitutions, partitions = PartitionRotation.set_substitutions, set()
+
+    def record_substitutions(self, substitutions):
+        partitions.update(substitutions)
+        return set_substitutions(self, substitutions)
+
+    monkeypatch.setattr(PartitionRotation, "set_substitutions", record_substitutions)
+    settings = EXACT | {"cluster.sites": ["a"], "data.scope": "global"}
+    simulation = create_simulation(settings, is_sequential=False)
+    inject_fault(simulation, Fault("kill", "worker:2", 0.8))
+    result, _ = run_to_end(simulation)
+    assert check_single_rewind(result)["first_step"] > 0
+    assert not partitions

@@ -106,3 +106,17 @@ def test_successor_that_restarts_causes_a_rollback_only_if_its_record_lacks_a_te
     np.testing.assert_equal(job.load_model(), reference.load_model())
     assert not job.read_events("model_notice", is_warning=True)
     assert ("previous was too large" in job.read_output()) == (loop_name == "late_tensor")
+
+
+def test_successor_repeats_a_validation_with_the_buffers_of_worker_0(jobs):
+    """Worker 0 is then five steps past the validation, and has dropped those buffers."""
+    settings = {"cluster.worker_count": 2, "checkpoint.best_metric": "error"}
+    settings["checkpoint.best_mode"], faults = "min", [("worker:1", 1, "step-15")]
+    reference, _ = start_loop(jobs, "best_metric", "reference", settings=settings)
+    reference.wait_for_exit()
+    job, directory = start_loop(jobs, "best_metric", "killed", faults, settings)
+    wait_until((job.output_directory / "best/metrics.json").exists)
+    kill_nodes(job, directory, faults)
+    job.wait_for_exit()
+    assert len(read_traces(directory, 0)) == 1
+    np.testing.assert_equal(job.load_model(), reference.load_model())

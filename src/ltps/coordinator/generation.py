@@ -321,7 +321,9 @@ class RunningGeneration:
         }
         self.evicted_workers |= encoder.peers.keys() - workers.keys()
         self._workers, is_sequential = encoder, self._sequential_steps.is_required
-        if is_fixed := is_sequential or bool(self._list_held_workers()):
+        held = [] if is_sequential else self._list_held_workers()
+        self.readers.held_indexes = {peer.index for peer in held}
+        if is_fixed := is_sequential or bool(held):
             workers = encoder.peers
         members = self._membership.members
         self._lost_relays.record_workers(

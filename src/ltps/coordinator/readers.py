@@ -33,6 +33,8 @@ class ReaderTracker:
         self._statuses: dict[Member, ReaderStatus] = {}
         self._readers: dict[int, Member | None] = {}
         self._absent: set[int] = set()
+        self.held_indexes: set[int] = set()
+        """Those of `_absent` that wait for a rewind, which a substitution would prevent."""
         self._returning: set[int] = set()
         """The substituted partitions whose worker has asked to rejoin since the last update."""
         self._counted: set[int] = set()
@@ -298,7 +300,7 @@ class ReaderTracker:
         steps = self._first_substitution_steps
         self._first_substitution_steps = {
             index: steps.get(index, self._get_fence_step(index))
-            for index in sorted(self._absent)
+            for index in sorted(self._absent - self.held_indexes)
             if index in steps or self._acknowledgments
         }
         ended = self._released | (returning - self._assigned.substitutions.keys())

@@ -12,7 +12,7 @@ import msgspec
 
 from ltps.control.messages import Placement
 from ltps.control.rewind_messages import MAX_REWIND_STEP_COUNT
-from ltps.control.script_messages import MetricsAveraged, MetricsOffered
+from ltps.control.script_messages import BuffersProvided, MetricsAveraged, MetricsOffered
 from ltps.control.tensor_sums import get_byte_count
 
 _MAX_RETAINED_BYTES = 64 << 20
@@ -51,6 +51,8 @@ class RetainedCalls:
         """By the index of a successor."""
         self._replies: dict[int, MetricsAveraged] = {}
         """The latest to each successor, which may send an offer twice."""
+        self._buffers: dict[tuple[int, int], bytes] = {}
+        """By step and worker index: those with which the other workers have validated."""
         self._is_adopted = False
 
     def begin_generation(self, placement: Placement, is_adopted: bool) -> None:
@@ -60,7 +62,7 @@ class RetainedCalls:
         if is_adopted or not placement.rewind or len(successors) == self._worker_count:
             self._calls, self._byte_count, self._due_calls = deque(), 0, {}
             self.first_step = math.inf if is_adopted else placement.first_step
-            self._first_calls, successors = [], ()
+            self._first_calls, self._buffers, successors = [], {}, ()
         calls = [call for call in self._calls if call.step >= placement.first_step]
         for index in successors:
             self._due_calls[index] = deque(call for call in calls if index in call.signatures)
@@ -85,6 +87,20 @@ class RetainedCalls:
             call = self._calls.popleft()
             self._byte_count -= call.get_byte_count()
             self.first_step = max(self.first_step, call.step + 1)
+
+    def complete_buffer_reply(self, reply: BuffersProvided) -> BuffersProvided:
+        """Retain its buffers, or add the retained ones if their worker has passed that step."""
+        request, buffers = reply.request, self._buffers
+        if not (self._placement and request.generation == self._placement.generation):
+            return reply
+        if reply.buffers is None:
+            return BuffersProvided(request, buffers.get((request.step, request.index)))
+        buffers[request.step, request.index] = reply.buffers
+        while (oldest := min(buffers))[0] < request.step - MAX_REWIND_STEP_COUNT or (
+            len(buffers) > 1 and sum(map(len, buffers.values())) > _MAX_RETAINED_BYTES
+        ):
+            del buffers[oldest]
+        return reply
 
     def find_first_result(self, index: int, offer: MetricsOffered) -> MetricsAveraged | None:
         """Return that of a call before the first loop, if it is retained."""

@@ -60,7 +60,7 @@ class ScriptRequests:
             case messages.BuffersRequested():
                 self._buffers.pending[member] = message
             case messages.BuffersProvided():
-                self._buffers.handle_reply(message)
+                self._buffers.handle_reply(self._retained.complete_buffer_reply(message))
             case messages.ScriptActive():
                 member.script_activity_time = self.activity_time = self._cluster.clock.now
             case messages.MetricsOffered() if result := self._retained.find_result(

@@ -257,7 +257,8 @@ class Simulation:
         outage_s, is_sequential = 0.0, self.scenario.workload.sequential_step is not None
         # A new leader does not know why its predecessor began a recovery.
         is_inherited = reason == "coordinator restart" and self._drop_time > self._generation_time
-        is_sequential |= not self.scenario.config.sync.staleness_bound
+        config = self.scenario.config
+        is_sequential |= config.checkpoint.rewind and not config.sync.staleness_bound
         needs_workers = is_sequential or is_inherited or reason.endswith(PARTIAL_BATCH_REASON)
         roles = ("server", "worker", "relay") if needs_workers else ("server",)
         has_failure = any(

@@ -21,7 +21,8 @@ from ltps.torch.restore.step_recorder import StepRecorder
 LOOP_NAME, DIRECTORY = sys.argv[1], Path(sys.argv[2])
 INDEX = ltps.torch.get_worker_index()
 BATCH_SIZE = 8
-StepRecorder.get_interval = lambda _: 4  # Otherwise it depends on the machine's speed.
+RECORD_INTERVAL = 8 if LOOP_NAME == "best_metric" else 4
+StepRecorder.get_interval = lambda _: RECORD_INTERVAL  # Or it depends on the machine's speed.
 
 
 def trace_point(point, *values):
@@ -114,6 +115,21 @@ def train_with_validation():
         scale = 1 / (1 + pooled + trainer.average_metrics({"error": error})["error"])
         trace_point(f"validated-{epoch}", scale)
         mean_error.reset()
+
+
+def train_with_best_metric():
+    """A validation's local result scales the later losses. The second one is not the best."""
+    scale = 1.0
+    for batch in trainer.iterate_batches(DataLoader(AugmentedSamples(24), BATCH_SIZE)):
+        trace_point(f"step-{trainer.step_index}", scale)
+        trainer.minimize_loss(scale * compute_loss(*batch))
+        if trainer.step_index in (2, 9) and not trainer.is_skipping:
+            model.eval()
+            with torch.no_grad():
+                error = compute_loss(*load_batch(INDEX, 0)).item()
+            trainer.average_metrics({"error": error + 100 * trainer.step_index})
+            scale = 1 / (1 + error)
+            model.train()
 
 
 def train_with_phases():
