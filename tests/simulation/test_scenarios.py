@@ -79,8 +79,10 @@ def test_more_than_255_workers_with_a_restart_of_the_last():
 
 
 @pytest.mark.parametrize("boundary", [2**16, 2**31 - 31])
-def test_steps_and_a_rollback_across_an_integer_boundary(boundary):
-    config = create_config({"job.step_count": boundary + 30, "checkpoint.interval_s": 60})
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_steps_and_a_recovery_across_an_integer_boundary(boundary, has_rewinds):
+    settings = {"job.step_count": boundary + 30, "checkpoint.interval_s": 60}
+    config = create_config(settings | {"checkpoint.rewind": has_rewinds})
     simulation = Simulation(Scenario(config=config, rules=LOSS))
     write_checkpoint(simulation, boundary - 10)
     simulation.run_until_version(boundary + 5)
@@ -88,7 +90,7 @@ def test_steps_and_a_rollback_across_an_integer_boundary(boundary):
     result = simulation.run()
     assert_finished(result)
     first_steps = [record["first_step"] for record in result.get_records("generation_started")]
-    assert first_steps == [boundary - 10] * 2
+    assert first_steps == [boundary - 10, boundary // 8 * 8 if has_rewinds else boundary - 10]
 
 
 def test_memory_does_not_grow_with_steps():
