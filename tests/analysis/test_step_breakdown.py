@@ -125,3 +125,14 @@ def test_cost_of_a_failure_is_the_time_by_which_it_delays_the_last_step(fault, m
     assert (recomputed_count, report.rewound_step_count) == (
         (0, undone_count) if may_rewind else (undone_count, 0)
     )
+
+
+def test_failure_from_which_the_job_never_recovers_costs_the_time_until_its_end():
+    config = create_config(SETTINGS | {"cluster.stall_timeout_s": 8, "sync.loss_limit": 0})
+    workload = WorkloadOptions(compute_s=0.05, sequential_step=-1)
+    faults = [Fault("kill", "worker:5", duration_s=1000, delay_s=1)]
+    result = run_scenario(Scenario(1, config, workload, faults=faults))
+    step_time = result.get_records("step_closed", hop="shard")[-1]["time"]
+    expected_s = result.get_records("job_ended")[-1]["time"] - step_time
+    report = build_report(summarize_records(result.records), is_alive=False)
+    assert expected_s > 5 and report.lost_time_s == pytest.approx(expected_s, abs=1)

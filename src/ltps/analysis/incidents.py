@@ -16,6 +16,7 @@ from ltps.logs.exchange_events import StepClosed
 LONG_STEP_FACTOR = 1.5
 MAX_LONG_STEP_COUNT = 1000
 CLOCK_TOLERANCE_S = 0.5
+_LOSS_TEXT = " was lost: "
 
 
 class Incident(msgspec.Struct):
@@ -158,6 +159,21 @@ def assign_costs(
     return incidents
 
 
+def assign_final_cost(
+    incidents: list[Incident], history: StepHistory, usual_s: float, end_time: float
+) -> None:
+    """Count the time up to the job's end if no step has followed the loss of a node."""
+    if not history.generations:
+        return
+    step_time = history.get_end_time(max(history.generations), usual_s)
+    for incident in incidents:
+        if incident.time > step_time - CLOCK_TOLERANCE_S and _LOSS_TEXT in incident.description:
+            if end_time - incident.time > LONG_STEP_FACTOR * usual_s + CLOCK_TOLERANCE_S:
+                lost_s = (incident.lost_time_s or 0) + end_time - step_time - usual_s
+                incident.lost_time_s = round(lost_s, 2)
+            return
+
+
 def format_cost(incidents: list[Incident]) -> str:
     lost_s = sum(incident.lost_time_s or 0 for incident in incidents)
     recomputed_s = sum(incident.recomputed_time_s for incident in incidents)
@@ -188,7 +204,7 @@ def describe_incident(event: object, node: str) -> str | None:
         case control_events.HostRefused():
             return f"refused a host: {event.reason}"
         case control_events.NodeLost():
-            return f"{event.name} was lost: {event.reason}"
+            return f"{event.name}{_LOSS_TEXT}{event.reason}"
         case control_events.RecoveryBlocked():
             return f"cannot start training yet: {event.reason}"
         case control_events.CheckpointDelayed():

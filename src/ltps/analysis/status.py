@@ -11,7 +11,7 @@ from ltps.analysis.bias import BiasFinding, detect_bias
 from ltps.analysis.data_coverage import BatchCounts
 from ltps.analysis.degraded_links import DegradedLink, describe_degraded_links
 from ltps.analysis.delivery import DeliverySeries, parse_link
-from ltps.analysis.incidents import Incident, assign_costs
+from ltps.analysis.incidents import Incident, assign_costs, assign_final_cost
 from ltps.analysis.killed_hosts import find_killed_hosts
 from ltps.analysis.node_summaries import ProcessSummary
 from ltps.analysis.records import parse_node_index
@@ -194,7 +194,12 @@ def list_incidents(summary: JobSummary, is_alive: bool) -> list[Incident]:
     """Return the incidents with their costs, by time."""
     incidents = summary.incidents + find_killed_hosts(summary, is_alive)
     usual_ms = summary.step_times["shard"].get_quantiles().p50 if incidents else None
-    return assign_costs(incidents, summary.step_history, (usual_ms or 0) / 1000, summary.pauses)
+    usual_s, history = (usual_ms or 0) / 1000, summary.step_history
+    incidents = assign_costs(incidents, history, usual_s, summary.pauses)
+    if summary.ended and summary.ended.exit_code and not summary.ended.refusal:
+        end_time = max((item.header.time for item in summary.processes.values()), default=0.0)
+        assign_final_cost(incidents, history, usual_s, end_time)
+    return incidents
 
 
 def find_current_bias(summary: JobSummary) -> list[BiasFinding]:
