@@ -251,9 +251,10 @@ def test_worker_that_delays_the_end_of_a_wait_is_a_violation(monkeypatch):
             patch.setattr(WorkerControl, "must_wait_for_readers", extend_wait)
             result = simulation.run()
         assert result.outcome.exit_code == ExitCode.FINISHED
-        if end_times:
+        waits_ms = [item["duration_ms"] for item in result.get_records("readers_awaited")]
+        if end_times and max(waits_ms, default=0) > 300 + 408:  # The deadline and the pause.
             break
-        assert not result.violations
+        assert end_times or not result.violations
     assert any("promise 3" in violation for violation in result.violations)
 
 
