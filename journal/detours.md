@@ -52,8 +52,8 @@ Without failures, `benchmarks.transport` before and after, alternating, medians 
 
 | Scenario | Before | After |
 |---|---|---|
-| `reference` | 99.3, 100.1, 99.4 | 99.2, 98.8, 99.4 |
-| Its CPU time | 48, 42, 42 | 49, 47, 52 |
+| `reference` | 99.3, 100.1, 99.4, 99.7, 98.9, 98.8 | 99.2, 98.8, 99.4, 99.0, 99.4, 98.9 |
+| Its CPU time | 48, 42, 42, 48, 47, 39 | 49, 47, 52, 47, 45, 39 |
 | `unlimited` | 49, 40, 44 | 42, 36, 47 |
 | Its CPU time | 65, 45, 55 | 56, 48, 58 |
 
