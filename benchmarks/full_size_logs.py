@@ -81,6 +81,7 @@ def _create_close(
         private_stage_ms=_draw_ms(100),
         close_time=step * STEP_S,
         divides_site=True if hop == "aggregator" else None,
+        dense_checksum=random.getrandbits(32) if hop == "shard" else None,
     )
 
 

@@ -13,6 +13,8 @@ The cost: a planted bug that acknowledged requested copies went unnoticed when t
 on other hosts. It is found when one is on the coordinator's host. The checker now counts the
 replicas whose order it cannot check.
 
+[Background verification](background-verification.md) makes the result independent of that order.
+
 ## When a deadline miss is a violation
 
 Trusting the shard's `delay_cause` would excuse every miss, since 10% loss delays most steps
@@ -128,3 +130,21 @@ batches and unread partitions in the same seeds as the simulator's oracle, and a
 A finished worker that restarts is absent until it finds the end of its data again. If the generation ended just
 then, the checker took its partition for unread since its last push (6 seeds). Counting an absence only from the
 coordinator's event would have hidden every late eviction, so workers log `data_ended` instead.
+
+## Rewinds
+
+Counts cannot show that a shard undid one step too few: the following steps look the same. So each step logs a CRC of up to 32 dense rows,
+and a rewound shard logs it again. Undoing one step too few or too many is then found. A first rule also forbade late gradients across the rewound version,
+but shards keep those and add them again, and no independent count of them exists.
+
+The first version had two false findings: `data_ended` precedes the event of a worker's last step, and a successor can be lost before its first push.
+
+## Absent workers per bucket
+
+A step's chunk counts are sums over its buckets, so one bucket without a quarter of a site's workers could pass at a limit of 20%.
+Hops now log each bucket's absent and due workers, and which senders only the row buckets lacked, since no estimate may stand in for those.
+
+## A link that is briefly too slow
+
+The suspect was the counters' interval of 2 s. But with a 10 Mbit/s uplink for 2 s, the pacer reported 0.03-0.2 s of waiting per 0.5 s, while
+datagrams queued in the network for 130-140 ms, against none before. The queue delay is now logged, and explains itself.

@@ -21,7 +21,7 @@ from ltps.logs.event_log import get_log_root, list_logs
 from ltps.logs.segments import SegmentReader, parse_sequence
 
 STATE_FILE_NAME = "verification.state"
-MAX_UNSAVED_EVENT_COUNT = 4_000_000
+MAX_UNSAVED_EVENT_COUNT = 1_000_000
 MAX_COORDINATOR_LAG_S = 300.0
 """For how long a running job's events wait for the `generation_started` that they follow."""
 _SOURCE_PATTERNS = "analysis/verification/*.py", "analysis/records.py", "logs/*_events.py"
