@@ -54,7 +54,7 @@ The latter is now done once per grace period; its gain was not measured alone.
 - **Slow servers.** Every worker needs every server's part. In the trace of the last steps, the median owner published the last tile 12 ms after the slowest worker had pushed it,
   the slowest owner after 137 ms, and the last copy reached its relay after 240. Fewer slots did not clearly help such a server; no run had a spare one.
 - **Clipping** adds about 290 ms on 9 + 9 machines, for a target of 100. A clipped step does not split its backward pass, so a relay's 17 MB all leave after the computation.
-  Owners hold the updates anyway, so rows and tiles could leave as early as without clipping. Untried.
+  Owners hold the updates anyway, so rows and tiles could leave as early as without clipping. [They now do](server-cpu.md#clipping).
 
 Wrong guesses:
 
