@@ -261,9 +261,7 @@ class Simulation:
         is_sequential |= config.checkpoint.rewind and not config.sync.staleness_bound
         needs_workers = is_sequential or is_inherited or reason.endswith(PARTIAL_BATCH_REASON)
         roles = ("server", "worker", "relay") if needs_workers else ("server",)
-        has_failure = any(
-            fault.kind not in ("drain", *STEP_NEUTRAL_FAULT_KINDS) for fault in faults
-        )
+        has_failure = any(item.kind not in ("drain", "clock_step", "full_disk") for item in faults)
         if self._may_have_lost_relay(faults) or (has_failure and reason.endswith(MOVE_REASON)):
             return True
         for fault in faults:
