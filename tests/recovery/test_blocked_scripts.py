@@ -44,6 +44,14 @@ def test_script_that_stops_every_shard_is_restarted(jobs, sleep):
     np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=1e-6)
 
 
+def test_successor_of_a_hung_script_trains_each_batch_once(jobs):
+    condition = "(epoch, trainer.worker_index, marker.exists()) == (1, 1, False)"
+    statement = f"if {condition}: marker.touch(); time.sleep(1000)"
+    job = jobs.run_job(write_job(jobs, statement, {"data.max_partition_absence_s": 10}))
+    assert job.read_events("node_lost")[0]["name"] == "worker:1"
+    np.testing.assert_allclose(job.load_model()["weight"], 2, rtol=1e-6)
+
+
 def test_script_that_holds_the_gil_beyond_the_failure_timeout_is_not_evicted(jobs):
     job = jobs.run_job(write_job(jobs, "ctypes.PyDLL(None).sleep(5)", {}))
     assert job.read_events("node_lost") == []

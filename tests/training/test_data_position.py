@@ -28,11 +28,11 @@ def start_counting_job(jobs, loop_style, partition_sizes, **options):
     return jobs.start_job(jobs.write_job(PATH, settings), **options)
 
 
-def run_job_with_kill(jobs, loop_style, node):
+def run_job_with_kill(jobs, loop_style, node, settings):
     """Kill `node` a few steps after a checkpoint of the second epoch."""
     with delay_steps(jobs.directory, first_step=STEP_COUNT // 2 + 5) as prefix:
         job = start_counting_job(
-            jobs, loop_style, [PARTITION_SIZE] * 2, command_prefix=prefix, overrides=ROLLBACKS
+            jobs, loop_style, [PARTITION_SIZE] * 2, command_prefix=prefix, overrides=settings
         )
         saved = job.wait_for_event("checkpoint_saved", lambda event: event["step"] > STEP_COUNT / 3)
         job.wait_for_step(saved["step"] + 3)
@@ -50,9 +50,11 @@ def run_job_with_kill(jobs, loop_style, node):
 
 
 @pytest.mark.parametrize("loop_style", LOOP_STYLES)
-@pytest.mark.parametrize("node", ["server:1", "worker:1"])
-def test_rollback_restores_position_schedule_buffers_and_state(jobs, loop_style, node):
-    job = run_job_with_kill(jobs, loop_style, node)
+@pytest.mark.parametrize(
+    ("node", "settings"), [("server:1", ROLLBACKS), ("worker:1", ROLLBACKS), ("worker:1", {})]
+)
+def test_recovery_restores_position_schedule_buffers_and_state(jobs, loop_style, node, settings):
+    job = run_job_with_kill(jobs, loop_style, node, settings)
     assert STEP_COUNT / 3 < job.read_events("generation_started")[-1]["first_step"] < STEP_COUNT
     model = job.load_model()
     np.testing.assert_array_equal(model["counts.weight"], EPOCH_COUNT / 2)

@@ -15,7 +15,7 @@ from tests.support.jobs import wait_until
 from tests.support.slow_steps import delay_steps
 from tests.training.scripts import data_cases
 from tests.training.scripts.data_cases import Case
-from tests.training.settings import EXACT_MODE, ROLLBACKS
+from tests.training.settings import EXACT_MODE
 
 PAUSE_SCRIPT = """
     import os, signal, sys, time, torch, ltps
@@ -109,15 +109,22 @@ def test_job_waits_for_a_site_that_alone_can_read_its_data(jobs):
         Case("chunk_dataset", "islice", "random", ("random", "numpy"), epoch_count=12),
     ],
 )
-def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
-    settings = {**EXACT_MODE, **ROLLBACKS, "job.arguments": [json.dumps(dataclasses.asdict(case))]}
-    job_file = jobs.write_job(data_cases.PATH, settings)
+@pytest.mark.parametrize("has_rewinds", [False, True])
+def test_steps_equal_plain_pytorch_after_a_resume_and_a_lost_process(jobs, case, has_rewinds):
+    settings = {**EXACT_MODE, "job.arguments": [json.dumps(dataclasses.asdict(case))]}
+    job_file = jobs.write_job(data_cases.PATH, settings | {"checkpoint.rewind": has_rewinds})
     jobs.run_job(job_file, overrides={"job.step_count": 10})
     with delay_steps(jobs.directory, first_step=30) as prefix:
         job = jobs.start_job(job_file, command_prefix=prefix)
         job.wait_for_step(19)
-        job.signal_node("server:1")
+        job.signal_node("worker:1" if has_rewinds else "server:1")
     job.wait_for_exit()
+    for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
+        expected = list(map(data_cases.hash_records, case.run_plain_pytorch(index)))
+        assert np.trim_zeros(hashes, "b").tolist() == expected
+    if has_rewinds:
+        assert job.read_events("node_lost", name="worker:1")
+        return
     first_steps = [event["first_step"] for event in job.read_events("generation_started")]
     # The new processes of the two workers join together, or one after the other.
     assert first_steps in ([0, 10, 10, 10], [0, 10, 10, 10, 10])
@@ -125,9 +132,6 @@ def test_steps_equal_plain_pytorch_after_a_resume_and_a_rollback(jobs, case):
     restarted = sorted(item["name"] for item in losses if item["reason"] == SCRIPT_RESTART_REASON)
     assert restarted == ["worker:0", "worker:1"]
     assert [item["name"] for item in losses if item["name"] not in restarted] == ["server:1"]
-    for index, hashes in enumerate(job.load_model()["weight"].reshape(2, -1)):
-        expected = list(map(data_cases.hash_records, case.run_plain_pytorch(index)))
-        assert np.trim_zeros(hashes, "b").tolist() == expected
 
 
 def test_break_adds_no_step_and_loses_no_prefetched_row_gradient(jobs):
