@@ -67,7 +67,9 @@ class SessionNode:
         self._leader: PeerId | None = None
         self._reply = messages.HeartbeatReply(0, 0, 0.0, None, None, None, False)
         self._reply_time = 0.0
-        self._sequence = 0
+        self._sequence = self._answered_sequence = 0
+        """The latest heartbeat when a reply last arrived. A late reply shows that the leader is
+        only slow, and more heartbeats or a search for another route would add to its load."""
         self._idle_tick_count = 0
         self._session_number = 0
         self._is_registered = False
@@ -207,7 +209,7 @@ class SessionNode:
         return max(self._probed_server_count - self._network.count_pending_probes(), 0)
 
     def _send_heartbeat(self, now: float) -> None:
-        is_answered = self._is_registered and self._reply.sequence == self._sequence
+        is_answered = self._is_registered and self._answered_sequence == self._sequence
         if is_answered and self._idle_tick_count:
             self._idle_tick_count -= 1
             return
@@ -232,7 +234,7 @@ class SessionNode:
             unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
             script_s=self._get_script_time(),
         )
-        unanswered_count = self._sequence - self._reply.sequence - 1
+        unanswered_count = self._sequence - self._answered_sequence - 1
         if self._leader:
             self._network.send_unreliable(self._leader, heartbeat)
             if unanswered_count >= ROUTE_CHECK_TICK_COUNT:
@@ -267,7 +269,7 @@ class SessionNode:
         if self._generation:
             self._clock_offset.record_reply(reply.sequence, reply.term, reply.leader_monotonic, now)
         self._leader, self._reply, self._reply_time = source, reply, self._clock.now
-        self._metadata_error = None
+        self._metadata_error, self._answered_sequence = None, self._sequence
         if self._is_registered and not is_new_term:
             self._copy_job_progress()
         if reply.eviction_reason is not None:

@@ -13,6 +13,7 @@ from ltps.logs.control_events import WorkerInactive
 _SILENCE_TIMEOUT_COUNT = 1 + 3 / HEARTBEATS_PER_TIMEOUT
 """A pause just below the failure timeout is preceded and followed by a heartbeat interval."""
 _ECHO_TIMEOUT_COUNT = 2
+_OVERLOAD_TIMEOUT_COUNT = 3
 _PROBE_DELAY_TICK_COUNT = 4
 _PROBE_BUDGET = 1024
 """Per tick."""
@@ -37,6 +38,10 @@ class FailureDetector:
             self._clock.has_elapsed(member.last_heard, _SILENCE_TIMEOUT_COUNT / 2)
             or self._clock.has_elapsed(member.last_echo, _ECHO_TIMEOUT_COUNT / 2)
         )
+
+    def was_recently_overloaded(self) -> bool:
+        """Return whether this coordinator fell behind its input within the last timeouts."""
+        return not self._clock.has_elapsed(self._overflow_meter.overload_time, _OVERLOAD_TIMEOUT_COUNT)
 
     def measure_inactivity_ms(self, member: Member) -> float:
         """Return for how long the job may have waited for `member`."""
@@ -123,7 +128,7 @@ class FailureDetector:
         return changes
 
     def _discount_overflow(self) -> None:
-        """Heartbeats that this coordinator's socket dropped are no evidence of a failure."""
+        """Heartbeats that this coordinator's socket holds or dropped are no evidence of a failure."""
         if overflow_s := self._overflow_meter.measure_overflow_time():
             for member in self._members.values():
                 if member.is_responsive:

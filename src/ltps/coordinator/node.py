@@ -17,6 +17,8 @@ from ltps.link.interfaces import Message, NodeContext, Peer, PeerId
 _MIN_UPDATE_INTERVAL_S = 0.002
 _UPDATE_INTERVAL_PER_MEMBER_S = 25e-6
 """An update takes time linear in the member count, so larger clusters batch more messages."""
+_BACKLOG_UPDATE_TICK_COUNT = 5
+"""With a backlog, more frequent updates would take the CPU time that reading needs."""
 _MAX_EVICTION_REASON_LENGTH = 100
 _MAX_METADATA_ERROR_LENGTH = 200
 _UNCHECKED_RESUME = RunRequest(is_resume_forced=True)
@@ -122,7 +124,9 @@ class Coordinator:
         self._clock.advance(now)
         self._has_input |= self._leadership.is_flushed != self._was_flushed
         interval_s = self._clock.tick_interval_s
-        if self._has_input:
+        if self._context.network.has_input_backlog():
+            interval_s *= _BACKLOG_UPDATE_TICK_COUNT
+        elif self._has_input:
             batch_s = len(job.cluster.membership.members) * _UPDATE_INTERVAL_PER_MEMBER_S
             interval_s = min(interval_s, _MIN_UPDATE_INTERVAL_S + batch_s)
         if now < self._last_update + interval_s:

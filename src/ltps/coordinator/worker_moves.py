@@ -326,6 +326,8 @@ class WorkerMover:
             config.cluster.move_slow_workers
             and remaining_count >= _MIN_REMAINING_STEP_COUNT
             and not self._find_problem()
+            # The step of a move waits for the coordinator.
+            and not self._membership.detector.was_recently_overloaded()
             and (selection := policy.select_move(workers, spares, busy_hosts))
         ):
             self._add_host_move(*selection)

@@ -56,6 +56,8 @@ class Endpoint:
         self.identity: Peer | None = None
         self.busy_time = 0.0
         """Set by whatever runs the node."""
+        self.is_backlogged = False
+        """Whether input has been arriving faster than it is read. Set only in a coordinator."""
         self._own_label: Peer | None = None
         self._secret, self._events, self._mtu = secret, events, mtu
         self._table = ConnectionTable(config, secret, peer_id, receive_capacity, mtu)
@@ -78,7 +80,7 @@ class Endpoint:
         self._outgoing: dict[int, Payload] = {}
         self._inputs: deque[tuple[int, Any, int, Payload, ChunkCounts]] = deque()
         """The kind of a result, its `Remote`, its tag, its data and its counts."""
-        self._router = Router(self, self._table, self._remotes, events, config.transport.reroute)
+        self._router = Router(self, self._table, self._remotes, events, config)
 
     def get_label(self) -> Peer | None:
         return self.identity or self._own_label
@@ -243,6 +245,9 @@ class Endpoint:
 
     def get_receive_counts(self) -> tuple[int, int]:
         return int(self._core["received_count"]) + self._discovery_count, self._count_overflows()
+
+    def has_input_backlog(self) -> bool:
+        return self.is_backlogged
 
     def get_busy_time(self) -> float:
         return self.busy_time

@@ -92,6 +92,9 @@ class Network(Protocol):
     def get_receive_counts(self) -> tuple[int, int]:
         """Return how many datagrams were received, and how many the full socket buffer dropped."""
 
+    def has_input_backlog(self) -> bool:
+        """Return whether this is a coordinator whose input arrives faster than it is read."""
+
     def get_busy_time(self) -> float:
         """Return the seconds for which the event loop has had work, whether it ran or not."""
 

@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
+from ltps.config.schema import JobConfig
 from ltps.link.connections import ConnectionTable
 from ltps.link.interfaces import PeerId
 from ltps.link.protocol.wire import PORT_COUNT
@@ -18,12 +19,14 @@ from ltps.logs.base import EventSink
 from ltps.logs.link_events import RouteChanged, RouteReason
 
 _MIN_ROUND_S, _MAX_ROUND_S, _ROUND_S_PER_OUTAGE = 0.1, 2.0, 0.001
+_COORDINATOR_ROUND_S_PER_WORKER = 0.003
+"""All processes suspect a slow coordinator at once, so they share a budget of rounds."""
 _ROUND_BACKOFF = 0.25
 """Except while a route is being confirmed, a round lasts for this fraction of the outage so far."""
 _CONFIRMATION_COUNT = 3
 """The rounds in which another route must answer, while the current one does not."""
 _CURRENT_COPY_COUNT, _CANDIDATE_COPY_COUNT = 16, 2
-"""Per round, once another route has answered."""
+"""Per round, after one in which another route has answered."""
 _MAX_SEARCH_GAP_S = 2 * _MAX_ROUND_S
 _RETURN_INTERVAL_S, _RETURN_COUNT, _MAX_RETURN_DELAY_S = 0.5, 4, 0.05
 """The direct route is used again after so many consecutive answers that are at most so late."""
@@ -66,10 +69,14 @@ class Router:
         table: ConnectionTable,
         remotes: dict[PeerId, Remote],
         events: EventSink,
-        is_enabled: bool,
+        config: JobConfig,
     ) -> None:
         """`remotes` is a live view."""
         self.timer = math.inf
+        is_enabled, worker_count = config.transport.reroute, config.cluster.worker_count
+        self._coordinator_round_s = min(
+            _COORDINATOR_ROUND_S_PER_WORKER * worker_count, _MAX_ROUND_S
+        )
         self._endpoint, self._remotes, self._events = endpoint, remotes, events
         self._is_enabled, self._routes = is_enabled, RouteTable(endpoint, table)
         self._states: dict[Remote, _PeerState] = {}
@@ -85,7 +92,13 @@ class Router:
     def request_round(self, remote: Remote) -> None:
         """Probe other routes once. The caller sets the pace, since it knows the peer's load."""
         if self._is_enabled and remote not in self._outages:
-            self._states.setdefault(remote, _PeerState()).round_time = self.timer = -math.inf
+            state = self._states.setdefault(remote, _PeerState())
+            state.round_time = state.last_round_time + self._get_min_round_s(remote)
+            self.timer = min(self.timer, state.round_time)
+
+    def _get_min_round_s(self, remote: Remote) -> float:
+        label = remote.get_label()
+        return self._coordinator_round_s if label and label.role == "coordinator" else 0.0
 
     def set_outage(self, remote: Remote, has_outage: bool) -> None:
         if has_outage and self._is_enabled and not remote.is_closed:
@@ -115,7 +128,9 @@ class Router:
         self._states.clear()
 
     def handle_probe(self, source: Remote, probe: RouteProbe, now: float) -> None:
-        if not self._is_enabled or not (origin := self._routes.receive_probe(source, probe)):
+        if not self._is_enabled or (self._endpoint.is_backlogged and not probe.is_selected):
+            return  # Random answers would make the senders multiply their probes, and reroute.
+        if not (origin := self._routes.receive_probe(source, probe)):
             return
         (remote, route), self._now = origin, now
         if not probe.is_reply:
@@ -133,6 +148,9 @@ class Router:
     def poll(self, now: float) -> float:
         """Return `timer`."""
         self._now, self._servers = now, None
+        if self._endpoint.is_backlogged:  # The peers' answers are in the socket, or were dropped.
+            self.timer = max(self.timer, now + _MIN_ROUND_S)
+            return self.timer
         if now >= self._loss_check_time:  # It needs no timer, since loss implies traffic.
             self._check_losses()
         if now >= self.timer:
@@ -155,7 +173,7 @@ class Router:
         if self._now > state.last_round_time + _MAX_SEARCH_GAP_S:
             answered.clear()
             counts.clear()
-        count = counts.pop(state.route, 0) + 1
+        count, has_answers = counts.pop(state.route, 0) + 1, bool(answered)
         if state.route in answered:
             counts = state.answer_counts = Counter({state.route: count})
         else:
@@ -173,7 +191,7 @@ class Router:
             is_selected = counts[state.route] >= _CONFIRMATION_COUNT
             self._send_probes(remote, state.route, _CANDIDATE_COPY_COUNT, is_selected)
         else:
-            self._send_probes(remote, state.route, _CURRENT_COPY_COUNT if counts else 1)
+            self._send_probes(remote, state.route, _CURRENT_COPY_COUNT if has_answers else 1)
             for route in state.candidates:
                 self._send_probes(remote, route, _CANDIDATE_COPY_COUNT if route in counts else 1)
         if remote in self._outages:
@@ -181,7 +199,7 @@ class Router:
             interval_s = max(_MIN_ROUND_S, _ROUND_S_PER_OUTAGE * len(self._outages))
             if not 0 < max(counts.values(), default=0) <= 2 * _CONFIRMATION_COUNT:
                 interval_s = max(interval_s, _ROUND_BACKOFF * (self._now - start_time))
-            interval_s = max(interval_s, float(remote.connection["rtt"]))
+            interval_s = max(interval_s, float(remote.connection["rtt"]), self._get_min_round_s(remote))
             state.round_time = self._now + min(interval_s, _MAX_ROUND_S)
 
     def _list_candidates(

@@ -50,6 +50,7 @@ class RouteProbe(Message, frozen=True):
 
 class RoutedEndpoint(Protocol):
     peer_id: PeerId
+    is_backlogged: bool
 
     def get_label(self) -> Peer | None: ...
     def open_labeled_remote(

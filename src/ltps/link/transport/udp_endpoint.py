@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import os
+import select
 import socket
 import struct
 import threading
@@ -33,6 +34,8 @@ _MEMORY_INFO = struct.Struct("9I")
 _RESOLUTION_INTERVAL_S = 0.2
 _UNBATCHED_PEER_COUNT = 32
 _BATCH_INTERVAL_PER_PEER_S, _MAX_BATCH_INTERVAL_S = 20e-6, 0.02
+_MIN_BACKLOG_S = 0.2
+"""A socket that stays non-empty for this long has a backlog rather than a burst."""
 _UNKNOWN_COORDINATOR = Peer(wire.UNKNOWN_PEER_ID, ("", 0), "coordinator", -1, "")
 
 _resolve_address = functools.lru_cache(maxsize=16384)(abi.pack_address)
@@ -103,6 +106,8 @@ class UdpEndpoint(Endpoint):
         """Adding to it ends the current or next wait of `exchange_datagrams`. Thread-safe."""
         self.is_batching = False
         """Whether input from many peers may wait: a wake-up costs more than a datagram."""
+        self._backlog_start_time, self._input_poll = math.inf, select.poll()
+        self._input_poll.register(self._socket, select.POLLIN)
         self._faults = faults
         self._revisions: tuple[int, int] | None = None
         """Of the connections and of the fault rules, when the fault paths were set."""
@@ -184,6 +189,7 @@ class UdpEndpoint(Endpoint):
                 self._io.descriptors[port_index] = udp_socket.fileno()
 
     def _run_socket(self, timer: float) -> float:
+        start_time = time.monotonic()
         while True:
             arguments = self._address, self._io_address, self._faults.arrays, self._delayed, timer
             now, is_queue_full = socket_kernel.run_socket(*arguments)
@@ -193,7 +199,14 @@ class UdpEndpoint(Endpoint):
         if self.is_batching:
             interval_s = (len(self._remotes) - _UNBATCHED_PEER_COUNT) * _BATCH_INTERVAL_PER_PEER_S
             self._io.result_time = now + min(interval_s, _MAX_BATCH_INTERVAL_S)
+            self._update_backlog(start_time, now)
         return now
+
+    def _update_backlog(self, read_time: float, now: float) -> None:
+        """The kernel has been reading the socket since `read_time`."""
+        has_input = self._io.empty_time < read_time and self._input_poll.poll(0)
+        self._backlog_start_time = min(self._backlog_start_time, now) if has_input else math.inf
+        self.is_backlogged = now > self._backlog_start_time + _MIN_BACKLOG_S
 
     def _apply_fault_rules(self) -> None:
         if len(self._faults.arrays.rules):
