@@ -149,3 +149,20 @@ def test_port_is_exclusive(start_hosts):
     host, _ = start_hosts()
     with pytest.raises(OSError, match="in use"):
         EventLoop(create_config(), b"secret", host.peer.address, Recorder())
+
+
+def test_coordinator_has_a_backlog_until_its_socket_is_empty():
+    loop = EventLoop(create_config(), b"secret", ("127.0.0.1", 0), Recorder())
+    network = loop.network
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"datagram", loop.address)
+    assert network._input_poll.poll(30_000)
+    start_time, states = time.monotonic(), []
+    for now in (start_time, start_time + 0.1, start_time + 0.3):
+        network._update_backlog(now, now)
+        states.append(network.has_input_backlog())
+    assert states == [False, False, True]
+    network.is_batching = True
+    network.exchange_datagrams(Recorder(), 0.0)
+    assert not network.has_input_backlog()
+    loop.close()

@@ -272,3 +272,16 @@ def test_server_lost_soon_after_a_move_costs_no_rollback(is_sequential):
     check_result(result := simulation.run())
     _, started = result.get_records("generation_started")
     assert (started["is_rewind"], started["first_step"]) == (True, step), started["rollback_cause"]
+
+
+def test_no_move_starts_while_the_coordinator_has_a_backlog():
+    simulation = create_simulation(settings={"job.step_count": 150})
+    simulation.run_until_version(1)
+    endpoint = simulation.cluster.select_slots("coordinator")[0].process.endpoint
+    endpoint.is_backlogged = True
+    simulation.run_until_version(STEP_COUNT)
+    assert simulation.highest_version >= STEP_COUNT
+    endpoint.is_backlogged = False
+    result = simulation.run()
+    check_result(result, 150)
+    assert min(record["step"] for record in result.get_records("worker_moved")) > STEP_COUNT

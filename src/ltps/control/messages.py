@@ -172,6 +172,8 @@ class HeartbeatReply(Message, frozen=True):
     leader_site: str = ""
     leader_monotonic: float = 0.0
     """Unlike `leader_time`, it also counts the time for which the leader did not run."""
+    has_backlog: bool = False
+    """For one failure timeout, the node does not repeat unanswered heartbeats early."""
 
 
 class SessionProbe(Message, frozen=True):

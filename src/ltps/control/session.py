@@ -209,8 +209,9 @@ class SessionNode:
         return max(self._probed_server_count - self._network.count_pending_probes(), 0)
 
     def _send_heartbeat(self, now: float) -> None:
+        is_leader_slow = self._reply.has_backlog and not self._clock.has_elapsed(self._reply_time)
         is_answered = self._is_registered and self._answered_sequence == self._sequence
-        if is_answered and self._idle_tick_count:
+        if (is_answered or is_leader_slow) and self._idle_tick_count:
             self._idle_tick_count -= 1
             return
         self._idle_tick_count = self._clock.get_idle_tick_count(self._slot.role)
@@ -234,7 +235,7 @@ class SessionNode:
             unanswered_ms=round(1000 * self._reachability.measure_unanswered_s()),
             script_s=self._get_script_time(),
         )
-        unanswered_count = self._sequence - self._answered_sequence - 1
+        unanswered_count = 0 if is_leader_slow else self._sequence - self._answered_sequence - 1
         if self._leader:
             self._network.send_unreliable(self._leader, heartbeat)
             if unanswered_count >= ROUTE_CHECK_TICK_COUNT:

@@ -100,6 +100,7 @@ class Coordinator:
                 leader_index=self.identity.index,
                 leader_site=self.identity.site,
                 leader_monotonic=now,
+                has_backlog=self._context.network.has_input_backlog(),
             )
             self._context.network.send_unreliable(source, reply)
 
