@@ -107,6 +107,36 @@ not start within 50 s. The third started after 27 CPU seconds and 1,129 false lo
 of a core. The other nodes shared the cores, so the cause is open. Since then, changes of the server
 list are batched and the probe budget is a quarter; that size was not measured again.
 
+## A coordinator that falls behind
+
+On 143 hosts with 512 workers, the coordinator's machine had 49% CPU steal. Planned moves took 15 s, 745 losses and 1,497 route
+changes followed, and no step was trained for the remaining 70 s.
+
+Real sockets, 576 worker, 70 server and 143 launcher threads on 8 contended cores, a coordinator slowed 6 times for 15-20 s; one run each:
+
+| Before the fix | Dropped datagrams/s | Route probes among the messages read | Afterwards |
+|---|---|---|---|
+| Default | 41,000-67,000 | 78-85% | No generation within 85 s |
+| `transport.reroute = false` | 14,000-55,000 | | No drop after 5 s, 17% of a core |
+
+An update took 7-16 ms of CPU time, so five per second used over a third of the slowed coordinator's. That setup starved the
+other nodes too, and no job started in it after the fix's first parts either, so the comparison is from the simulator: 512 workers, 6 servers, no steps,
+545 datagrams/s normally, and a coordinator that pauses for 2.5 s and then reads 1,500 per second from a buffer of 10,000.
+
+| Version | Arrivals/s after 10-15 s | Route changes in 20 s | Backlog |
+|---|---|---|---|
+| Before | 51,480 | 385 | Stays |
+| Before, `transport.reroute = false` | 7,830 | 0 | Stays |
+| Slower rounds to a coordinator, no probes or answers during a backlog, and a late reply counts as an answer | 2,100 | 0 | Stays |
+| Also: replies report the backlog, and members then keep their heartbeat period | 442 | 0 | Gone within 15 s |
+
+So there were two feedback loops. Random answers to route probes looked like a better route, which raised the probes from 5 to 24 per round.
+And each unanswered heartbeat was repeated on every tick, and again for discovery. At 800 reads per second the backlog still lasts
+after 30 s, without a loss or a detour. A cut between two sites is bypassed after 2.8 s instead of 2.2.
+
+The simulator showed no false loss in any version, and moves were not measured: a move sends assignments to the servers, not to all members. Not counting silence during a backlog,
+updating less often and starting no move are therefore precautions. A move that has begun still holds its step until the coordinator answers. The fix has not run on real hosts.
+
 ## Model checking the quorum
 
 `tests/recovery/quorum_model.py` drives `Catalog` and the stores' update function. Reading the code for

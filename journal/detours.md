@@ -21,7 +21,7 @@ Another source port needs no protocol, since a receiver identifies a peer by its
 ## When to change
 
 Silence says nothing about the path: most silent peers are dead, paused or overloaded. So a route is replaced only by one that answers while it does not.
-Heartbeats have no acknowledgments, so the control plane asks for a round on each tick. That also paces the probes of 600 processes to a coordinator that is merely slow.
+Heartbeats have no acknowledgments, so the control plane asks for a round on each tick. That pace [overwhelmed a slow coordinator](control-plane.md#a-coordinator-that-falls-behind), so rounds to it now slow down with the job's size.
 
 Each side chooses its own route. If a route answers and the peer still stays silent, its probes tell the peer to use it too. That covers a cut in one direction, which loses only acknowledgments.
 

@@ -41,7 +41,9 @@ class FailureDetector:
 
     def was_recently_overloaded(self) -> bool:
         """Return whether this coordinator fell behind its input within the last timeouts."""
-        return not self._clock.has_elapsed(self._overflow_meter.overload_time, _OVERLOAD_TIMEOUT_COUNT)
+        return not self._clock.has_elapsed(
+            self._overflow_meter.overload_time, _OVERLOAD_TIMEOUT_COUNT
+        )
 
     def measure_inactivity_ms(self, member: Member) -> float:
         """Return for how long the job may have waited for `member`."""

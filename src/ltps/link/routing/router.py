@@ -199,7 +199,9 @@ class Router:
             interval_s = max(_MIN_ROUND_S, _ROUND_S_PER_OUTAGE * len(self._outages))
             if not 0 < max(counts.values(), default=0) <= 2 * _CONFIRMATION_COUNT:
                 interval_s = max(interval_s, _ROUND_BACKOFF * (self._now - start_time))
-            interval_s = max(interval_s, float(remote.connection["rtt"]), self._get_min_round_s(remote))
+            interval_s = max(
+                interval_s, float(remote.connection["rtt"]), self._get_min_round_s(remote)
+            )
             state.round_time = self._now + min(interval_s, _MAX_ROUND_S)
 
     def _list_candidates(
