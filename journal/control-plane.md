@@ -116,7 +116,7 @@ Real sockets, 576 worker, 70 server and 143 launcher threads on 8 contended core
 
 | Before the fix | Dropped datagrams/s | Route probes among the messages read | Afterwards |
 |---|---|---|---|
-| Default | 41,000-67,000 | 78-85% | No generation within 85 s |
+| Default, with a profiler | 41,000-67,000 | 78-85% | No generation within 85 s |
 | `transport.reroute = false` | 14,000-55,000 | | No drop after 5 s, 17% of a core |
 
 An update took 7-16 ms of CPU time, so five per second used over a third of the slowed coordinator's. That setup starved the

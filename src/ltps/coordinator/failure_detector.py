@@ -130,7 +130,7 @@ class FailureDetector:
         return changes
 
     def _discount_overflow(self) -> None:
-        """Heartbeats that this coordinator's socket holds or dropped are no evidence of a failure."""
+        """Heartbeats that this coordinator's socket holds or dropped show no failure."""
         if overflow_s := self._overflow_meter.measure_overflow_time():
             for member in self._members.values():
                 if member.is_responsive:
