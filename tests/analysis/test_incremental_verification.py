@@ -163,7 +163,9 @@ def test_monitor_updates_the_state_after_its_process_was_killed(
         wait_until(lambda: monitor.poll() or condition())
 
     def find_checkers():
-        return [item for item in psutil.Process().children() if str(tmp_path) in item.cmdline()]
+        children = set(psutil.Process().children())
+        processes = (item for item in psutil.process_iter(["cmdline"]) if item in children)
+        return [item for item in processes if str(tmp_path) in (item.info["cmdline"] or ())]
 
     write_logs(tmp_path, records[:700])
     poll_until(find_checkers)

@@ -28,7 +28,8 @@ def test_catalog_covers_every_optimizer_and_holds_out_a_third():
         for workload in catalog.TUNING_WORKLOADS.values()
         for choice in (workload.dense, workload.tables)
     ]
-    assert {choice[0] for choice in choices if choice} >= set(get_args(OptimizerKind)) != set()
+    shard_kinds = set(get_args(OptimizerKind)) - {"worker"}  # Workers run PyTorch's own code.
+    assert {choice[0] for choice in choices if choice} >= shard_kinds != set()
     assert 3 * len(catalog.HELD_OUT_WORKLOADS) >= len(catalog.WORKLOADS)
     tuning_tasks, held_out_tasks = (
         {workload.task_class for workload in catalog.SPLITS[split].values()}

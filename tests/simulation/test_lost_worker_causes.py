@@ -109,7 +109,8 @@ def test_wait_for_readers_counts_if_a_rollback_ends_it():
         Fault("kill", "worker", 2, 0.2),
         Fault("kill", "server:1", 0.02, 0.008, "node_joined"),
     ]
-    result = run_job(faults, {"cluster.worker_count": 1, "cluster.shard_count": 2})
+    settings = {"cluster.worker_count": 1, "cluster.shard_count": 2, "checkpoint.rewind": False}
+    result = run_job(faults, settings)
     longest = find_longest_step(result)
     assert (longest["generation"], longest["interval_ms"] > 2000) == (1, True)
     assert_longer_miss_is_unexplained(result, 3000)

@@ -148,7 +148,7 @@ def record_packet(path: Path, packet: SentPacket, now: float) -> None:
     if path.drain_time < now + 2 * (_get_target_delay(path) + duration_s):
         path.drain_time = max(path.drain_time, now) + duration_s
     packet.predicted_delay = path.drain_time - now - path.correction_sum
-    path.limited_s += path.is_limited * packet.packet_size / path.rate
+    path.limited_s += path.is_limited * packet.packet_size / min(path.rate, path.max_rate)
     path.round_sent_size += packet.packet_size
     path.rate_limit_time = max(path.rate_limit_time, now - _QUANTUM_S)
     path.rate_limit_time += packet.packet_size / path.max_rate
