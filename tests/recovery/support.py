@@ -95,12 +95,20 @@ def isolate(selector: str) -> list[Settings]:
 
 
 def wait_for_generation(job: Job, shard_servers: set[int], since: float) -> Record:
-    """Wait for a generation whose shards are on exactly `shard_servers`, and for its checkpoint."""
+    """Wait for a generation whose shards are on exactly `shard_servers`, and for its checkpoint.
+
+    In a rewind, a restarted server gets its shard back from the standby by a handover.
+    """
+
+    def find_placement(started: Record) -> Record | None:
+        changes = job.read_events("placement_changed", generation=started["generation"])
+        records = [started, *(changes if started["is_rewind"] else [])]
+        return next((item for item in records if set(item["shard_servers"]) == shard_servers), None)
+
     started = job.wait_for_event(
-        "generation_started",
-        lambda record: record["time"] > since and set(record["shard_servers"]) == shard_servers,
+        "generation_started", lambda record: record["time"] > since and find_placement(record)
     )
-    wait_for_next_event(job, "checkpoint_saved", started["time"])
+    wait_for_next_event(job, "checkpoint_saved", find_placement(started)["time"])
     return started
 
 

@@ -32,7 +32,9 @@ def test_start_waits_for_a_slowly_loading_worker_0(jobs):
 
 
 def test_rollback_to_step_0_has_another_host_start_worker_0(jobs):
-    job_file = jobs.write_job(SCRIPT, SETTINGS | {"cluster.shard_count": 3})
+    job_file = jobs.write_job(
+        SCRIPT, SETTINGS | {"cluster.shard_count": 3, "checkpoint.rewind": False}
+    )
     job = jobs.start_node(job_file, "output", run_coordinator=True, server_count=1)
     first_host = jobs.start_node(job_file, "first", worker_count=1, server_count=1)
     job.wait_for_event("node_joined", name="worker:0")

@@ -80,6 +80,7 @@ class FailureDetector:
             member.progress_time = now
         elif member.heartbeat is None or heartbeat.steps != member.heartbeat.steps:
             member.progress_time = now - period_s  # The step began after the previous heartbeat.
+        member.previous_heartbeat = member.heartbeat
         member.heartbeat, member.last_heard = heartbeat, now
         member.chunk_size = heartbeat.chunk_size
         if heartbeat.load:

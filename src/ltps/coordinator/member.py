@@ -39,6 +39,7 @@ class Member:
     chunk_size: int
     is_responsive: bool = True
     heartbeat: messages.Heartbeat | None = None
+    previous_heartbeat: messages.Heartbeat | None = None
     report_time: float = -math.inf
     """`heartbeat` was sent after this time."""
     round_trip_s: float = 0

@@ -107,7 +107,10 @@ class SequentialSteps:
 
 def _may_restart_script(worker: Member, generation: int) -> bool:
     """Return whether its script still follows the rollback to `generation`, without waiting."""
-    heartbeat = worker.heartbeat
-    is_waiting = heartbeat and heartbeat.generation == generation and heartbeat.is_script_waiting
+    # A single heartbeat may fall into the short wait for the generation's first parameters.
+    is_waiting = all(
+        item and item.generation == generation and item.is_script_waiting
+        for item in (worker.previous_heartbeat, worker.heartbeat)
+    )
     has_finished = worker.finish is not None and worker.finish.generation == generation
     return not (worker.entered_generation == generation or is_waiting or has_finished)
