@@ -104,6 +104,17 @@ def test_slow_servers_slots_go_to_few_others_in_a_large_site():
     assert shares[peers[5]] < 0.3 / 21 and max(shares.values()) < 1.25 / 21
 
 
+@pytest.mark.parametrize("spare_count", [1, 2, 3])
+def test_few_spares_of_a_large_site_aggregate_only_for_a_slow_server(spare_count):
+    peers = [Peer(bytes([i]), ("127.0.0.1", i), "server", i, "a") for i in range(21 + spare_count)]
+    layout, owners = Layout(ModelSpec((), ()), 21), peers[:21]
+    assert plan_aggregators(layout, owners, peers, {}) == plan_aggregators(
+        layout, owners, owners, {}
+    )
+    ranges = plan_aggregators(layout, owners, peers, {peers[5]: 0.001})["a"]
+    assert compute_shares(ranges)[peers[21]] == pytest.approx(1 / 21, abs=0.001)
+
+
 def test_server_at_half_speed_keeps_its_shard_and_few_slots():
     shares = compute_shares(plan_aggregators(create_layout(9), PEERS, PEERS, {PEERS[1]: 0.5})["a"])
     assert [shares[peer] for peer in PEERS[:3]] == pytest.approx([0.436, 0.128, 0.436], abs=0.001)

@@ -172,6 +172,17 @@ def test_worker_stays_if_its_sites_only_spare_host_was_slower():
     assert [item["target_host"] for item in result.get_records("worker_moved")] == [SPARE_HOST] * 2
 
 
+def test_workers_return_at_once_from_a_spare_host_that_is_slower():
+    times = {SLOW_HOST: 0.2, SPARE_HOST: 0.4}
+    simulation = create_simulation(
+        0, {"job.step_count": 80}, get_script_time=lambda host, *_: times.get(host, 0.05)
+    )
+    check_result(result := simulation.run(), 80)
+    moves = result.get_records("worker_moved")
+    assert [item["target_host"] for item in moves] == [SPARE_HOST] * 2 + [SLOW_HOST] * 2
+    assert moves[-1]["step"] - moves[0]["step"] <= 12
+
+
 def test_spare_with_a_slow_probe_is_not_chosen():
     simulation = create_simulation(0, {"job.step_count": 40})
     simulation.run_until_version(4)

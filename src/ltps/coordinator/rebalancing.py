@@ -13,6 +13,8 @@ OWNER_WORK_FRACTION = 0.35
 """Of the work of a site's servers, if it has its share of the shards. The rest is aggregation."""
 _MIN_RANGE_FRACTION = 1 / 5
 """Of a server's even share. Each range that it gives away costs its slots' owners messages."""
+_MIN_EXCESS_FRACTION = 1 / 4
+"""Of a server's even share. So a large site's few spare servers aggregate only for slow servers."""
 
 
 def plan_shard_moves(
@@ -103,7 +105,7 @@ def _resize_ranges(ranges: list[tuple[Peer, range]], shares: dict[Peer, float]) 
 
     for peer, slots in ranges:
         excess = min(max(-deficits[peer], 0), len(slots))
-        if excess < min_size / 2:
+        if excess < _MIN_EXCESS_FRACTION * SLOT_COUNT / len(shares):
             excess = 0
         elif len(slots) - excess < min_size / 2:
             excess = len(slots)

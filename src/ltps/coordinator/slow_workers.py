@@ -53,7 +53,7 @@ class MovePolicy:
         self.failed_hosts: Backoff[str] = Backoff()
         """Those whose spares could not take over."""
         self.futile_indexes: Backoff[int] = Backoff()
-        """Those that declined, or stayed slow, as with expensive batches."""
+        """Those that declined, or stayed equally slow, as with expensive batches."""
         self._cluster = cluster
         self._median_s = 0.0
         self._fastest_probe_s = math.inf
@@ -161,9 +161,11 @@ class MovePolicy:
         for successor, source_s in list(self._trials.items()):
             if successor in times or successor.peer.peer_id not in self._cluster.membership.members:
                 del self._trials[successor]
+                script_s = times.get(successor, 0)
                 limit_s = max(source_s / _MIN_GAIN_RATIO, _SLOW_RATIO * self._median_s)
-                is_success = times.get(successor, 0) < limit_s
-                self.futile_indexes.record_result(successor.peer.index, is_success, self.step)
+                # A script that is slower than before the move shows a slow host, not its batches.
+                is_futile = limit_s <= script_s <= _MIN_GAIN_RATIO * source_s
+                self.futile_indexes.record_result(successor.peer.index, not is_futile, self.step)
 
 
 def get_host_key(member: Member) -> tuple[str, str]:

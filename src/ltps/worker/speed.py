@@ -9,8 +9,8 @@ import numpy as np
 PROBE_INTERVAL_S = 1.0
 _MIN_SAMPLE_COUNT, _SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 6, 12, 256
 _WINDOW_S = 2.0
-_PROBE_WIDTH, _PROBE_PRODUCT_COUNT = 256, 40
-"""A probe takes about 20 ms, which spans several of a scheduler's time slices."""
+_PROBE_WIDTH, _PROBE_PRODUCT_COUNT, _PROBE_SLEEP_S = 256, 20, 0.0005
+"""A probe takes about 20 ms. On an overcommitted host, it waits for a CPU after each sleep."""
 
 
 class DurationWindow:
@@ -41,4 +41,5 @@ def measure_probe() -> float:
     start_time = time.perf_counter()
     for _ in range(_PROBE_PRODUCT_COUNT):
         matrix @ matrix
+        time.sleep(_PROBE_SLEEP_S)
     return time.perf_counter() - start_time
