@@ -14,7 +14,7 @@ from tests.support.scripts import (
     wait_for_script,
     write_job,
 )
-from tests.support.udp_proxy import UdpProxy
+from tests.support.udp_proxy import NO_DETOURS, UdpProxy
 
 RECORD_END = "(DIRECTORY / f'end-{trainer.worker_index}').touch()"
 WAIT_ON_SECOND_HOST = "if 'IS_SECOND_HOST' in os.environ: wait_for_fault()\n"
@@ -109,7 +109,7 @@ def test_script_may_end_its_process_with_exit_code_0(jobs):
 
 
 def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_0(jobs):
-    settings = {"job.step_count": 2, "cluster.stall_timeout_s": 10}
+    settings = NO_DETOURS | {"job.step_count": 2, "cluster.stall_timeout_s": 10}
     job_file = jobs.write_job(create_script(epilogue=EPILOGUE), settings)
     marker_path = jobs.directory / "fail"
     roles = {"run_coordinator": True, "worker_count": 1, "server_count": 2}
@@ -124,7 +124,7 @@ def test_host_that_never_receives_the_result_of_a_failed_job_does_not_exit_with_
         proxy.is_blocked = True
         marker_path.touch()
         job.wait_for_exit(ExitCode.FAILED)
-        assert host.wait_for_exit(None) != ExitCode.FINISHED
+        host.wait_for_exit(ExitCode.STALLED)
 
 
 def test_host_that_is_preempted_during_the_last_evaluation_does_not_fail_the_job(jobs):

@@ -9,9 +9,10 @@ import pytest
 
 from ltps.exchange.assignment import ExitCode
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
+from ltps.launcher.run_trace import read_trace
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import wait_until
-from tests.support.udp_proxy import UdpProxy
+from tests.support.udp_proxy import NO_DETOURS, UdpProxy
 
 STEP_COUNT = 30
 SCRIPT = """
@@ -92,7 +93,9 @@ class Nights:
 
 
 def wait_for_join(host):
-    wait_until(lambda: "joined the job" in host.read_output())
+    """Wait until `host` has the run's identity, which it receives after its registration."""
+    directory = host.output_directory / "hosts"
+    wait_until(lambda: any(read_trace(path).history_id for path in directory.glob("*")))
 
 
 def read_stores(host):
@@ -107,7 +110,7 @@ def test_each_night_has_its_own_data_while_hosts_of_the_previous_one_return(jobs
 
     roles = COORDINATOR, STORAGE, WORKER
     with EtcdCluster(tmp_path / "etcd") as etcd:
-        nights = Nights(jobs, {"metadata.etcd_endpoints": etcd.endpoints})
+        nights = Nights(jobs, NO_DETOURS | {"metadata.etcd_endpoints": etcd.endpoints})
         # The coordinator's host is killed, and the others keep training night 1.
         first = start_night(1)
         first[0].wait_for_event("checkpoint_saved")

@@ -7,6 +7,9 @@ import threading
 
 from ltps.launcher.addresses import LOOPBACK_HOST, parse_address
 
+NO_DETOURS = {"transport.reroute": False}
+"""Required for a cut, since the host would otherwise reach the address through a server."""
+
 
 class UdpProxy:
     def __init__(self, target: str) -> None:
