@@ -48,16 +48,21 @@ DEADLINE_S = 1.0
 class ScriptedServer:
     """It has the only shard, and has applied step 0, in which every gradient was zero."""
 
-    def __init__(self, client_sizes, remote_size=0, group=None, unread_count=0, **sync):
+    def __init__(
+        self, client_sizes, remote_size=0, group=None, unread_count=0, is_shared=False, **sync
+    ):
         """Each client has that many workers; with more than one, it is a relay.
 
         With a `remote_size`, the last of `clients` is the aggregator of as many workers in site b.
+        With `is_shared`, it also sums some rows of site a's workers, which have no aggregator.
         """
         self.now, self.clients, self.workers = 0.0, [], {}
         for size, site in [*((size, "a") for size in client_sizes), (remote_size, "b")]:
             if size:
                 self._add_client(size, site)
         workers = [worker for group in self.workers.values() for worker in group]
+        if is_shared:
+            self.workers[self.clients[-1]] = workers
         sites = [worker.site for worker in workers] + ["a"] * unread_count
         cluster = {"worker_count": len(sites), "shard_count": 1, "sites": sorted(set(sites))}
         sync = {"step_deadline_ms": 1000 * DEADLINE_S} | sync

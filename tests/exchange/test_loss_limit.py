@@ -133,6 +133,17 @@ def test_owner_omits_only_what_the_aggregator_has_left_of_the_limit(
     assert closes_step(server) == is_within_limit
 
 
+@pytest.mark.parametrize(("lost_count", "is_within_limit"), [(9, True), (12, False)])
+def test_limit_holds_for_each_site_of_a_shared_aggregator(lost_count, is_within_limit):
+    """Site a has a complete message too, which halves its missing fraction."""
+    server = ScriptedServer([1], remote_size=8, is_shared=True, loss_limit=0.25)
+    worker, aggregator = server.clients
+    server.push_step([worker], 1)
+    server.push_step([aggregator], 1, lost_count=lost_count)
+    assert closes_step(server) == is_within_limit
+    assert server.read_values(SHARED).max() == 2 * is_within_limit
+
+
 def test_late_gradients_do_not_raise_the_limit():
     server = ScriptedServer([1] * 4, loss_limit=0.25)
     server.push_step(server.clients[1:], 1)

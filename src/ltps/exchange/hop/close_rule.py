@@ -102,9 +102,9 @@ class CloseRule:
             inbox.omitted_workers |= late_workers
             if now < expiry_time and self._hop != "shard":
                 inbox.quorum_omissions |= late_workers
-            for part in status.partials:
-                self._inbox.accept_partial_message(gathering, part)
             self._log.record_omissions(gathering.step, gathering.bucket, status)
+        for part in {part.client: part for item in statuses for part in item.partials}.values():
+            self._inbox.accept_partial_message(gathering, part)
         if gathering.bucket != PRIVATE and not gathering.inbox.open_critical_count:
             self._end_critical_buckets(gathering.inbox, now)
         return None

@@ -34,6 +34,7 @@ class SiteStatus:
     silent_clients: dict[Client, int] = field(default_factory=dict)
     """Those of which nothing can be summed, with their due workers."""
     partials: list[Part] = field(default_factory=list)
+    """An aggregator's message is listed for every site whose workers it holds."""
     chunk_count: int = 0
     """Of the other clients' messages."""
     lost_count: float = 0.0
@@ -129,8 +130,7 @@ class LossLimit:
                 lost_count = inflow.lost_fraction * chunk_count
             else:
                 contributors, chunk_count, lost_count = 0, 0, 0.0
-            sites = [site for site, mask in self.site_masks.items() if mask & due_workers]
-            for site in sites:
+            for site in [site for site, mask in self.site_masks.items() if mask & due_workers]:
                 status, workers = statuses[site], due_workers & self.site_masks[site]
                 status.due_workers |= workers
                 status.absent_workers |= workers & ~contributors
@@ -138,7 +138,7 @@ class LossLimit:
                 status.lost_count += lost_count
                 if is_silent and not part:
                     status.silent_clients[client] = workers
-                elif is_silent and part and site == sites[0]:
+                elif is_silent and part:
                     status.partials.append(part)
         return list(statuses.values())
 
@@ -152,6 +152,12 @@ class LossLimit:
             return False  # The site's aggregator has applied the limit.
         if status.missing_fraction > limit + _ROUNDING_TOLERANCE:
             return True
+        if (
+            self._hop == "shard"
+            and not self._context.topology.has_aggregators(status.site)
+            and any(part.missing_count > limit * part.chunk_count for part in status.partials)
+        ):
+            return True  # The logs count each of these messages for the site of its sender.
         return bool(status.missing_workers) and self._exceeds_absence_limit(status)
 
     def _exceeds_absence_limit(self, status: SiteStatus) -> bool:
