@@ -179,7 +179,10 @@ class WorkerNode:
 
     def _may_proceed(self, plane: WorkerExchange, now: float) -> bool:
         """Return whether a step may start or, if none is left, the last one's result is read."""
-        self._is_idle = plane.has_steps_left and self.control.must_wait_for_readers(plane.step)
+        control = self.control
+        self._is_idle = plane.has_steps_left and control.must_wait_for_readers(plane.step)
+        if control.is_sequential and control.has_script_started and self.is_step_interrupted():
+            self._is_idle = False  # It must restart now, or its restart costs a further rollback.
         self._log_reader_wait(plane.context.generation, now)
         if plane.has_steps_left:
             return not self._is_idle
