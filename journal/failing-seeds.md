@@ -13,7 +13,7 @@ Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 7
 ## On the bucket exchange
 
 Of the twelve open seeds below, five still fail: `1103520`, `1400842`, `1302698`, `50008016` and `50016176`. The other seven pass, probably only because their timing has changed, and left the test.
-New seeds from 71000000, across `--relays`, `--restarts` and `--sequential`, added these:
+3,400 new seeds from 71000000 on 2fd9c3d, across `--relays`, `--restarts` and `--sequential`, added these:
 
 | Seed | Miss | Cause |
 |---|---|---|

@@ -170,8 +170,3 @@ class Layout:
             rows = self.get_default_rows(DENSE_SEGMENT, shard)
             local_rows[rows.list_ids()] = np.arange(rows.count)
         return local_rows
-
-    @functools.cached_property
-    def max_dense_row_count(self) -> int:
-        """Of any shard."""
-        return int(self.dense_local_rows.max(initial=0)) + 1

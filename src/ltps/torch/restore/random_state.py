@@ -3,7 +3,7 @@
 import array
 import contextlib
 import random
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -92,18 +92,6 @@ class GeneratorSet:
         for name, state in states.items():
             if name in self._generators:
                 set_generator_state(self._generators[name], state)
-
-    def reseed_generators(self, names: Iterable[str], salt: int) -> None:
-        """Move each generator to an unrelated stream that depends on its state and on `salt`."""
-        for name in names:
-            generator = self._generators[name]
-            seed = random.Random(repr((get_generator_state(generator), salt))).getrandbits(32)
-            if isinstance(generator, torch.Generator):
-                generator.manual_seed(seed)
-            elif isinstance(generator, np.random.Generator):
-                generator.bit_generator.state = type(generator.bit_generator)(seed).state
-            else:
-                generator.seed(seed)
 
     @contextlib.contextmanager
     def substitute_states(self, states: States) -> Iterator[None]:
