@@ -118,3 +118,16 @@ On an idle machine, two threads take 100-101 ms for `reference` and 115-117 ms f
 - **Very short queues.** 85 senders of jumbo frames overflow a 10 Gbit/s port by starting together: 1.18 / 50% (virtual, where delays have a resolution of 0.25 ms
   and the queue holds 0.2 ms). At 1 Gbit/s, real processes took 1.21 / 8%.
 - **Long paths adapt per round trip.** One of three runs of `long-path` took 246 ms instead of 192.
+
+## Noisy hosts and checkpoints
+
+These are from the virtual clock of `tests/link/virtual_network.py`, one seed each. 21 senders share 2.5 Gbit/s to 21 receivers, with MTU 9000, 3 ms and 2% loss.
+A transfer needs 105 ms of the link, and all transfers use 37% of it. Cells are the median transfer as a multiple of that time.
+
+| Hosts | 256 KiB queue | Its drops | 4 MiB queue |
+|---|---|---|---|
+| Quiet | 1.04 | 0% | |
+| Delay packets by a mean of 1 ms | 1.21 | 6% | 1.15 |
+| By 4 ms | 1.42 | 8% | 1.36 |
+| Each stops for 100 ms every 4 s | 1.70 | 7% | 2.06 |
+| Quiet; 11 senders also copy a checkpoint, each at 11 MB/s or more | 1.08 | 0% | |

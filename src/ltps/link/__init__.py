@@ -1,1 +1,1 @@
-"""The datagram protocol without I/O; see docs/wire-protocol.md."""
+"""Messages and payloads between processes; see docs/wire-protocol.md."""

@@ -161,12 +161,3 @@ class Layout:
     def default_homes(self) -> Ids:
         """By slot."""
         return self.shard_homes.take(self.default_shards)
-
-    @functools.cached_property
-    def dense_local_rows(self) -> NDArray[np.int32]:
-        """By id, each dense row's index on its shard."""
-        local_rows = np.empty(self.segments[DENSE_SEGMENT].row_count, np.int32)
-        for shard in range(self.shard_count):
-            rows = self.get_default_rows(DENSE_SEGMENT, shard)
-            local_rows[rows.list_ids()] = np.arange(rows.count)
-        return local_rows

@@ -198,7 +198,7 @@ class Trainer:
 
     @property
     def step_index(self) -> int:
-        """The latest batch's step. It rewinds on a rollback, and jumps only in a stateless loop."""
+        """The latest batch's step. A rollback lowers it; it jumps only in a stateless loop."""
         # Before its first loop, a resumed script must compute what it did at the start.
         return self._steps.step_index if self._steps.state.source else 0
 

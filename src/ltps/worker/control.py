@@ -342,7 +342,7 @@ class WorkerControl(ScriptSession):
 
     def _needs_parameters(self) -> bool:
         is_rounded = self._context.config.transport.encoding == "compact"
-        version = (self.saved_step or 0) + is_rounded  # See `Shard.publish_final_values`.
+        version = (self.saved_step or 0) + is_rounded  # See `Owner.publish_final_values`.
         return (
             self._has_finished
             and self.job_outcome is not None

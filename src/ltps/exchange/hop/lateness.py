@@ -14,7 +14,7 @@ GRACE_FRACTION = 0.02
 """Of a step: how long a hop with a full budget waits for the other senders of a quorum."""
 MIN_GRACE_S = 0.002
 MIN_STALENESS_BOUND = 3
-"""A late message can hold a residual, and be late again at the next hop, without expiring."""
+"""A late message can hold a residual, and be late again at the next hop, within the bound."""
 _QUORUM_OPTIMIZERS = ("sgd", "adagrad", "rowwise_adagrad")
 """Those without a moving average of gradients, unless the option `momentum` is set."""
 

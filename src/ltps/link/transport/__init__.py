@@ -1,1 +1,1 @@
-"""Sockets, encryption, the event loop and fault injection."""
+"""Sockets, shared memory, the event loop and fault injection."""

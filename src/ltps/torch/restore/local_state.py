@@ -193,7 +193,7 @@ class LocalState:
         return encode_state
 
     def restore_state(self, state: WorkerState) -> dict[str, Any]:
-        """Load `state`, and return the fields of the `trainer_values` that it was taken with."""
+        """Load `state`, and return the fields that `get_trainer_values` gave for it."""
         self.restore_buffers(state)
         values = decode_value(state.trainer_state)
         crc, data = values.get("shared_crc"), state.shared_state
