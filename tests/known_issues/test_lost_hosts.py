@@ -48,6 +48,7 @@ def test_reverted_disk_and_absent_host_do_not_resume_an_older_checkpoint_after_a
         return [item for item in job.read_events("generation_started") if item["time"] > start_time]
 
     wait_until(lambda: job.process.poll() is not None or list_starts())
+    assert list_starts() or job.process.returncode == ExitCode.CHECKPOINT_LOST
     assert all(item["first_step"] >= saved_step for item in list_starts())
 
 

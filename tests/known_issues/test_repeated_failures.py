@@ -3,7 +3,7 @@
 from ltps.simulation import Fault, WorkloadOptions
 from tests.known_issues.support import mark_known_issue
 from tests.simulation.test_reader_waits import create_simulation, run_to_end
-from tests.support.scripts import wait_for_exit, wait_for_script, write_job
+from tests.support.scripts import continue_script, wait_for_exit, wait_for_script, write_job
 
 RESTARTED_SCRIPT = """
 model = UseCounts(100)
@@ -12,7 +12,7 @@ with Trainer(model, SGD(model.parameters(), lr=3.0)) as trainer:
         trainer.minimize_loss(model(indices))
         time.sleep(0.03)
         if index == 10:
-            (DIRECTORY / "waiting").touch()
+            wait_for_fault()
 """
 
 
@@ -34,5 +34,6 @@ def test_restart_of_all_scripts_of_a_relay_costs_one_rollback(jobs):
     job = jobs.start_job(write_job(jobs, RESTARTED_SCRIPT, settings))
     wait_for_script(jobs, job)
     job.signal_node("server:0")
+    continue_script(jobs)
     wait_for_exit(job, 180)
     assert "its relay has exited" not in job.read_output()

@@ -7,6 +7,7 @@ Tests receive a `JobRunner` from the `jobs` fixture, which kills what is still r
     assert job.read_events("checkpoint_saved")[-1]["step"] == 20
 """
 
+import contextlib
 import json
 import os
 import signal
@@ -19,6 +20,7 @@ from textwrap import dedent
 from typing import Any, TypeVar
 
 import numpy as np
+import psutil
 from safetensors.numpy import load_file
 
 from ltps.launcher.addresses import LOOPBACK_HOST, find_free_port
@@ -62,6 +64,17 @@ def _format_assignments(values: Settings) -> list[str]:
         for key, value in values.items()
         if value is not None
     ]
+
+
+def _has_live_process(group_id: int) -> bool:
+    """A zombie is live until all of its threads have exited."""
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+            if os.getpgid(pid) == group_id:
+                process = psutil.Process(pid)
+                if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    return True
+    return False
 
 
 class Job:
@@ -154,9 +167,11 @@ class Job:
         os.killpg(self.process.pid, signal_number)
 
     def kill_host(self) -> None:
+        """Return once no process of the host can write a file or hold a port."""
         if self.process.poll() is None:
             self.signal_host(signal.SIGKILL)
             self.process.wait()
+            wait_until(lambda: not _has_live_process(self.process.pid))
 
     def load_model(self) -> dict[str, np.ndarray]:
         return load_file(self.output_directory / "model.safetensors")

@@ -48,7 +48,13 @@ LATE_BATCH_SCRIPT = """
                 closed_path.touch()
                 {after_late_step}
 """
-LATE_BATCH_SETTINGS = DEFAULT_ENCODING | {"cluster.worker_count": 8, "job.step_count": 40}
+LATE_BATCH_SETTINGS = DEFAULT_ENCODING | {
+    "cluster.worker_count": 8,
+    "job.step_count": 40,
+    # The timer closes step 20 even if earlier steps have spent the lateness budgets.
+    "sync.step_deadline_ms": 2000,
+    "sync.staleness_bound": 24,
+}
 
 
 @pytest.mark.parametrize("after_loop", ["", "trainer.average_metrics({'score': 1})"])
