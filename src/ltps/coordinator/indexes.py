@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from ltps.config.schema import ClusterSection
 from ltps.control.host_ids import get_location_digest
@@ -20,6 +20,7 @@ class IndexTable:
         self._unused_indexes: dict[str, list[int]] = defaultdict(list)
         """By site: its block of worker indexes, descending. Used ones are dropped lazily."""
         self._persistent_records: list[IndexRecord] | None = None
+        self._partition_sites: list[str] | None = None
         for index, site in reversed(list(enumerate(self.get_partition_sites()))):
             self._unused_indexes[site].append(index)
         for record in records:
@@ -61,10 +62,12 @@ class IndexTable:
         site: str,
         can_reassign: Callable[[IndexRecord], bool],
         can_take_unused: Callable[[str], bool],
+        worker_indexes: Iterable[int] = (),
     ) -> int | None:
         """Return an index for a new slot, preferably one of `site`, or None if it can have none.
 
-        `can_take_unused` gets the site to whose block an unused worker index belongs.
+        `can_take_unused` gets the site to whose block an unused worker index belongs. Beyond the
+        unused ones of `site`, a worker gets one of `worker_indexes`.
         """
         records, unused = self._by_role[slot.role], self._unused_indexes[site]
         if slot.role != "worker":
@@ -80,8 +83,8 @@ class IndexTable:
         sites = self.get_partition_sites()
         indexes = (
             index
-            for index, index_site in enumerate(sites)
-            if (can_reassign(records[index]) if index in records else can_take_unused(index_site))
+            for index in worker_indexes
+            if (can_reassign(records[index]) if index in records else can_take_unused(sites[index]))
         )
         return min(indexes, key=lambda i: (sites[i] != site, i in records), default=None)
 
@@ -93,11 +96,13 @@ class IndexTable:
         for replaced in filter(None, {previous, records.get(index)}):
             del records[replaced.index], self._by_slot[replaced.slot]
         records[index] = self._by_slot[slot] = assigned
-        self._persistent_records = None
+        self._persistent_records = self._partition_sites = None
 
     def get_partition_sites(self) -> list[str]:
-        count, names = self._cluster.worker_count, self._cluster.sites
-        sites = [names[index * len(names) // count] for index in range(count)]
-        for record in self._by_role["worker"].values():
-            sites[record.index] = record.site
-        return sites
+        """The list is replaced, never modified."""
+        if self._partition_sites is None:
+            count, names = self._cluster.worker_count, self._cluster.sites
+            self._partition_sites = [names[index * len(names) // count] for index in range(count)]
+            for record in self._by_role["worker"].values():
+                self._partition_sites[record.index] = record.site
+        return self._partition_sites

@@ -75,6 +75,8 @@ class Membership:
         """When each relay lost its last worker, upon which it exits and ends its spares."""
         self._notified_hosts: set[str] = set()
         self._by_role: dict[Role, dict[int, Member]] = {"server": {}, "worker": {}, "launcher": {}}
+        self._open_indexes: list[int] | None = None
+        """A cache of `_list_open_indexes`, which each spare would otherwise compute per update."""
         self._by_slot: dict[messages.Slot, Member] = {}
         self._exited: dict[PeerId, float] = {}
         """When each presumably dead process was last heard."""
@@ -111,7 +113,7 @@ class Membership:
     def assign_index(self, member: Member) -> None:
         """Any other member of that index remains only until its planned move has ended."""
         peer = member.peer
-        self._by_role[peer.role][peer.index] = member
+        self._by_role[peer.role][peer.index], self._open_indexes = member, None
         self.indexes.assign_index(member.slot, peer.index, peer.site)
 
     def is_index_holder(self, member: Member) -> bool:
@@ -257,6 +259,7 @@ class Membership:
     def update_members(self, should_log: bool) -> None:
         """Apply timeouts, admit waiting processes and send the changes of the peer lists."""
         for member, reason in self.detector.update_responsiveness().items():
+            self._open_indexes = None
             if reason is None:
                 self._log_join(member)
             elif should_log and member.peer.role != "launcher":
@@ -377,18 +380,20 @@ class Membership:
                 return index
         return None
 
-    def _has_all_workers(self) -> bool:
-        holders = self._by_role["worker"].values()
-        is_full = len(holders) == self._context.config.cluster.worker_count
-        return is_full and all(member.is_responsive for member in holders)
+    def _list_open_indexes(self) -> list[int]:
+        """Return the worker indexes without a responsive holder, in ascending order."""
+        if self._open_indexes is None:
+            held = {index for index, item in self._by_role["worker"].items() if item.is_responsive}
+            self._open_indexes = sorted({*range(self._context.config.cluster.worker_count)} - held)
+        return self._open_indexes
 
     def _choose_index(self, registration: messages.Register) -> int | None:
         role = registration.slot.role
         # Running processes keep their indexes, so they must be given time to register first.
         if self.is_incomplete() and role != "launcher":
             return None
-        if role == "worker" and self._has_all_workers():
-            return None  # The search below would take a millisecond per spare and update.
+        if role == "worker" and not self._list_open_indexes():
+            return None
 
         # A DataLoader binds a partition to an index, but only the configuration to a site.
         scope = self._context.config.data.scope if role == "worker" else "global"
@@ -417,6 +422,7 @@ class Membership:
             registration.site,
             can_reassign=lambda record: is_vacant(record) and can_take_partition(record.site),
             can_take_unused=lambda site: self.has_all_index_records or can_take_partition(site),
+            worker_indexes=self._list_open_indexes(),
         )
         if index is not None and scope == "worker":
             records = self.indexes.get_persistent_records()
@@ -491,6 +497,7 @@ class Membership:
         del self.members[member.peer.peer_id], self._by_slot[member.slot]
         if self.is_index_holder(member):
             del self._by_role[member.peer.role][member.peer.index]
+            self._open_indexes = None
 
     def _log_loss(self, member: Member, reason: str) -> None:
         inactive_ms = self.detector.measure_inactivity_ms(member)
