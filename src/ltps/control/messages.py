@@ -15,7 +15,7 @@ from ltps.checkpoint.replication import PartLocation
 from ltps.checkpoint.score import Score
 from ltps.config.schema import DataScope, JobConfig
 from ltps.control.run_identity import HostDescription, RunIdentity
-from ltps.exchange.assignment import Delivery, Outcome, Rewind, WorkerState
+from ltps.exchange.assignment import Delivery, Outcome, Rewind, WorkerState, WorkerSummary
 from ltps.exchange.routing import Routing
 from ltps.link.interfaces import Message, Peer, PeerId
 from ltps.tensors.model import ModelSpec
@@ -309,10 +309,12 @@ class RestoreEnded(Message, frozen=True):
 
 class AssignmentChanged(Message, frozen=True):
     number: int
-    placement: Placement | None
-    """None if the receiver has it."""
+    placement: bytes | None
+    """From `compress_placement`; None if the receiver has it."""
     is_initial: bool
     workers: PeerDelta
+    """A worker gets only itself and the other workers of its relay."""
+    worker_summary: WorkerSummary
     unread_count: int | None = None
     """For servers. None keeps the previous value, which an earlier leader may have sent."""
     min_version: int = 0

@@ -1,9 +1,12 @@
 """Peer lists that the coordinator replicates to nodes as deltas."""
 
+import functools
+import zlib
+
 import msgspec
 
 from ltps.control.messages import AssignmentChanged, PeerDelta, Placement, UnreadCountChanged
-from ltps.exchange.assignment import Assignment
+from ltps.exchange.assignment import Assignment, WorkerSummary
 from ltps.link.interfaces import Peer, PeerId
 
 PeerList = dict[PeerId, Peer]
@@ -27,6 +30,26 @@ class DeltaEncoder:
         delta = PeerDelta(False, added, [peer_id for peer_id in known if peer_id not in self.peers])
         self._deltas.append((known, delta))
         return delta
+
+    @functools.cached_property
+    def summary(self) -> WorkerSummary:
+        return WorkerSummary(len(self.peers), sum(map(int.from_bytes, self.peers)) % 2**64)
+
+    @functools.cached_property
+    def _relay_groups(self) -> dict[PeerId, list[Peer]]:
+        groups: dict[PeerId, list[Peer]] = {}
+        for peer in self.peers.values():
+            groups.setdefault(peer.relay_id or peer.peer_id, []).append(peer)
+        return groups
+
+    def get_relay_group(self, worker: Peer) -> PeerDelta:
+        """Return the part of `peers` that `worker` and its relay need."""
+        return PeerDelta(True, self._relay_groups.get(worker.relay_id or worker.peer_id, []), [])
+
+
+def compress_placement(placement: Placement) -> bytes:
+    """Every process gets it, and it repeats each server up to five times."""
+    return zlib.compress(msgspec.msgpack.encode(placement))
 
 
 def apply_delta(peers: PeerList, delta: PeerDelta) -> PeerList:
@@ -62,10 +85,11 @@ class AssignmentDecoder:
     def apply_change(self, change: AssignmentChanged) -> Assignment:
         self.workers = apply_delta(self.workers, change.workers)
         if change.placement:
-            if self.placement is None or self.placement.generation != change.placement.generation:
+            placement = msgspec.msgpack.decode(zlib.decompress(change.placement), type=Placement)
+            if self.placement is None or self.placement.generation != placement.generation:
                 self.initial_workers = list(self.workers) if change.is_initial else []
                 self._set_unread_count(0, [], {})
-            self.placement = change.placement
+            self.placement = placement
         if change.unread_count is not None:
             self._set_unread_count(change.unread_count, change.lost_workers, change.substitutes)
         if self.placement is None:
@@ -79,6 +103,7 @@ class AssignmentDecoder:
             initial_workers=frozenset(self.initial_workers),
             partition_sites=self.placement.partition_sites,
             rewind=self.placement.rewind,
+            worker_summary=change.worker_summary,
             unread_count=self._unread_count,
             lost_workers=self._lost_workers,
             substitutes=self._substitutes,

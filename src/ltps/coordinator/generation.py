@@ -4,7 +4,7 @@ import math
 from collections import Counter
 
 from ltps.control import messages
-from ltps.control.peer_list import DeltaEncoder, PeerList
+from ltps.control.peer_list import DeltaEncoder, PeerList, compress_placement
 from ltps.coordinator.cluster import Cluster
 from ltps.coordinator.errors import format_names
 from ltps.coordinator.hung_scripts import HungScriptDetector
@@ -27,6 +27,7 @@ class RunningGeneration:
 
     def __init__(self, cluster: Cluster, placement: messages.Placement) -> None:
         self.placement = placement
+        self._placement_data = compress_placement(placement)
         self.number = placement.generation
         self.servers: list[Member] = []
         """The servers that are not idle; empty while any server is not registered."""
@@ -85,6 +86,7 @@ class RunningGeneration:
 
     def set_placement(self, placement: messages.Placement) -> None:
         self.placement, self._server_peers = placement, placement.servers
+        self._placement_data = compress_placement(placement)
         working = placement.get_working_indexes()
         self._idle_servers = {
             peer
@@ -582,11 +584,16 @@ class RunningGeneration:
                 continue
             self._sent_numbers[member] = number
             is_initial_server = peer.role == "server" and peer not in self._joining_servers
+            if peer.role == "server":
+                delta = workers.get_delta(member.known_workers)
+            else:
+                delta = workers.get_relay_group(peer)
             change = messages.AssignmentChanged(
                 number=self._change_number,
-                placement=None if has_placement else self.placement,
+                placement=None if has_placement else self._placement_data,
                 is_initial=is_initial_server or peer.peer_id in self._initial_workers,
-                workers=workers.get_delta(member.known_workers),
+                workers=delta,
+                worker_summary=workers.summary,
                 unread_count=self.readers.unread_count if peer.role == "server" else None,
                 min_version=self.readers.min_version,
                 lost_workers=self._list_lost_workers(),

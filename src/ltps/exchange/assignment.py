@@ -21,6 +21,14 @@ class Rewind(msgspec.Struct, frozen=True):
     """Follows the step of the survivors' latest call of all workers."""
 
 
+class WorkerSummary(msgspec.Struct, frozen=True, array_like=True):
+    """Describes all workers of an assignment."""
+
+    count: int = 0
+    checksum: int = 0
+    """Of their ids."""
+
+
 class Assignment(msgspec.Struct, frozen=True):
     """The placement and the workers of a generation. Both can change while it runs."""
 
@@ -31,7 +39,7 @@ class Assignment(msgspec.Struct, frozen=True):
     routings: list[Routing]
     """The current one and, until all its owners have started, the next."""
     workers: list[Peer]
-    """Live workers, including those that have finished their data."""
+    """Live ones, also with finished data. A worker knows only itself and those of its relay."""
     initial_workers: frozenset[PeerId]
     """Workers that take part from `first_step`; any other worker negotiates its first step."""
     partition_sites: list[str]
@@ -46,6 +54,7 @@ class Assignment(msgspec.Struct, frozen=True):
     substitutes: dict[str, int] = {}
     """By worker name: the partitions in `unread_count` that have a reader in its steps."""
     rewind: Rewind | None = None
+    worker_summary: WorkerSummary = WorkerSummary()
 
     @property
     def shard_servers(self) -> list[Peer]:

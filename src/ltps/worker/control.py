@@ -519,11 +519,11 @@ class WorkerControl(ScriptSession):
     def _record_absence(self, assignment: Assignment) -> None:
         earlier = self._next_assignment or self.assignment or assignment
         if (
-            len(assignment.workers) < len(assignment.partition_sites)
+            assignment.worker_summary.count < len(assignment.partition_sites)
             or self._network.peer_id not in assignment.initial_workers
             or (
                 earlier.generation == assignment.generation
-                and earlier.workers != assignment.workers
+                and earlier.worker_summary != assignment.worker_summary
             )
         ):
             self._incomplete_generation = assignment.generation
