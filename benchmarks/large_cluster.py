@@ -242,8 +242,8 @@ def measure_phases(arguments: argparse.Namespace, meter: Meter) -> None:
             simulation.faults.inject_fault(Fault("drain", "server:2"))
             measure_phase(name, 1, "shard_released")
         elif name == "link":
-            simulation.faults.inject_fault(Fault("partition", "site:b", math.inf, peer="site:c"))
-            measure_phase(name, 4)
+            simulation.faults.inject_fault(Fault("partition", "site:a", math.inf, peer="site:b"))
+            measure_phase(name, 6)
         else:
             host = select_hosts("server:1" if name == "server" else "worker:0")[0]
             simulation.faults.inject_fault(Fault("kill", f"host:{host.index}", math.inf))
