@@ -266,12 +266,9 @@ class Membership:
                 self._log_loss(member, reason)
         for event in self.detector.list_inactive_workers():
             self._context.events.emit(event)
-        waiting = sorted(
-            self._waiting.items(), key=lambda item: not self._find_predecessor(item[1])
-        )
         self._waiting = {
             peer_id: registration
-            for peer_id, registration in waiting
+            for peer_id, registration in self._sort_waiting()
             if self._is_failing_spare(peer_id, registration)
             or not self._admit_process(peer_id, registration)
         }
@@ -281,6 +278,20 @@ class Membership:
                 del self._exited[peer_id]
                 self._network.remove_peer(peer_id)
         self._send_peer_lists()
+
+    def _sort_waiting(self) -> list[tuple[PeerId, messages.Register]]:
+        """Order them so that a lost host's indexes go to one spare host, of the same site."""
+        sites = self.indexes.get_partition_sites()
+        open_sites = {sites[index] for index in self._list_open_indexes()}
+        host_ranks: dict[str, int] = {}
+        return sorted(
+            self._waiting.items(),
+            key=lambda item: (
+                not self._find_predecessor(item[1]),
+                item[1].site not in open_sites,
+                host_ranks.setdefault(item[1].slot.host_id, len(host_ranks)),
+            ),
+        )
 
     def _is_failing_spare(self, peer_id: PeerId, registration: messages.Register) -> bool:
         """A spare is often lost with the worker that it would replace: with its host or relay."""
