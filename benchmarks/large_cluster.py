@@ -181,6 +181,7 @@ def create_simulation(arguments: argparse.Namespace, slow_hosts: set[str]) -> Si
         sequential_step=-1 if arguments.loader else None,
     )
     scenario = Scenario(
+        seed=arguments.seed,
         config=create_config(settings),
         workload=workload,
         rules=[FaultRule(drop=arguments.loss)],
@@ -257,6 +258,7 @@ def main() -> None:
     parser.add_argument("--spare-server-count", type=int, default=0)
     parser.add_argument("--spare-host-count", type=int, default=0)
     parser.add_argument("--step-count", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--loss", type=float, default=0.02)
     parser.add_argument("--loader", action="store_true", help="make the job sequential")
     parser.add_argument("--coordinator-speed", type=float, default=1)
