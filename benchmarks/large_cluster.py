@@ -115,14 +115,15 @@ class Meter:
         for role, times in sorted(self.cpu_s.items()):
             scale = 1 / len(times) / divisor
             keys = [key for key, _ in self.sizes.most_common() if key[0] == role][:6]
+            items = (
+                f"{self.counts[key] * scale:.1f} {key[1]} {self.sizes[key] * scale / 1e3:.1f} kB"
+                for key in keys
+            )
             print(
                 f"  {role:11} CPU ms: mean {1e3 * times.total() * scale:.1f},",
                 f"max {1e3 * max(times.values()) / divisor:.1f},",
                 f"longest iteration {1e3 * self.longest_s[role]:.0f}; sent",
-                ", ".join(
-                    f"{self.counts[key] * scale:.1f} {key[1]} {self.sizes[key] * scale / 1e3:.1f} kB"
-                    for key in keys
-                ),
+                ", ".join(items),
                 flush=True,
             )
         for role, profile in self._profiles.items():
