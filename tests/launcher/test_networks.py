@@ -12,8 +12,9 @@ from tests.launcher.scripts import ENDLESS_STEP_COUNT, EXACT_SETTINGS, create_sc
 from tests.support.jobs import wait_until
 
 PORT = 7000
-WAIT_FOR_CUT = """
-while batch > 10 and not os.path.exists(os.path.join(os.path.dirname(__file__), "cut")):
+WAIT_FOR_MARKERS = """
+marker = {10: "cut", 30: "shipped"}.get(batch)
+while marker and not os.path.exists(os.path.join(os.path.dirname(__file__), marker)):
     time.sleep(0.01)
 """
 
@@ -105,7 +106,7 @@ def test_doctor_measures_a_path_and_compares_it_with_the_job(jobs, network):
 def test_job_and_its_logs_go_through_a_third_host_after_a_link_is_cut(jobs):
     settings = {"cluster.worker_count": 3, "cluster.shard_count": 3, "job.step_count": 60}
     settings |= {"cluster.sites": ["a", "b", "c"], "cluster.failure_timeout_s": 10}
-    job_file = jobs.write_job(create_script(in_step=WAIT_FOR_CUT), settings | EXACT_SETTINGS)
+    job_file = jobs.write_job(create_script(in_step=WAIT_FOR_MARKERS), settings | EXACT_SETTINGS)
     with testbed.Testbed(f"cut{os.getpid()}", host_count=3, site_count=3) as network:
         jobs.coordinator = f"{network.get_address(0)}:{PORT}"
         hosts = [
@@ -125,6 +126,9 @@ def test_job_and_its_logs_go_through_a_third_host_after_a_link_is_cut(jobs):
             command = ["ip", "route", "add", "blackhole", network.get_address(other)]
             testbed.run_command(network.build_command(index, command))
         (jobs.directory / "cut").touch()
+        # At the job's end, a launcher waits only 5 s for a silent collector.
+        hosts[0].wait_for_event("worker_step", site="c", step=20)
+        (jobs.directory / "shipped").touch()
         for host in hosts:
             host.wait_for_exit()
     assert hosts[0].read_events("node_lost") == []
