@@ -36,17 +36,13 @@ def adopt_buffer(address: int, size: int) -> Payload:
     return np.frombuffer(buffer, _BYTE, size)
 
 
-def copy_partial_payload(connection: Any, tag: int) -> PartialPayload | None:
+def copy_partial_payload(slot: Any) -> PartialPayload:
     """The result is a copy, since the kernels move parity within the buffer and may free it."""
-    slots = connection["incoming"]
-    for index in np.flatnonzero((slots["state"] == state.RECEIVING) & (slots["tag"] == tag)):
-        slot = slots[index]
-        chunk_size, count = int(slot["chunk_size"]), int(slot["chunk_count"])
-        buffer = np.empty(count * (chunk_size + 1), np.uint8)
-        ctypes.memmove(buffer.ctypes.data, int(slot["data"]), len(buffer))
-        is_received = buffer[-count:] == state.RECEIVED
-        return PartialPayload(buffer[: slot["payload_size"]], chunk_size, is_received)
-    return None
+    chunk_size, count = int(slot["chunk_size"]), int(slot["chunk_count"])
+    buffer = np.empty(count * (chunk_size + 1), np.uint8)
+    ctypes.memmove(buffer.ctypes.data, int(slot["data"]), len(buffer))
+    is_received = buffer[-count:] == state.RECEIVED
+    return PartialPayload(buffer[: slot["payload_size"]], chunk_size, is_received)
 
 
 def _create_paths(rate: float) -> np.ndarray:

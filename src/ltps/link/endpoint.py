@@ -211,12 +211,16 @@ class Endpoint:
     def get_partial_payload(self, peer_id: PeerId, tag: int) -> PartialPayload | None:
         if not (remote := self._remotes.get(peer_id)):
             return None
-        with self._table.lock_records():
-            self._collect_results()
-            for kind, source, other_tag, payload, _ in self._inputs:
-                if source is remote and other_tag == tag and kind == state.PAYLOAD_RECEIVED:
-                    return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
-            return copy_partial_payload(remote.connection, tag)
+        arguments = self._address, remote.connection_address, tag
+        if kernels.find_incoming_slot(*arguments) >= 0:  # Usually not, and Python's lock is slow.
+            with self._table.lock_records():
+                if (index := kernels.find_incoming_slot(*arguments)) >= 0:
+                    return copy_partial_payload(remote.connection["incoming"][index])
+        self._collect_results()
+        for kind, source, other_tag, payload, _ in self._inputs:
+            if source is remote and other_tag == tag and kind == state.PAYLOAD_RECEIVED:
+                return PartialPayload(payload, len(payload), np.ones(1, np.bool_))
+        return None
 
     def get_round_trip_time(self, peer_id: PeerId) -> float:
         remote = self._remotes.get(peer_id)

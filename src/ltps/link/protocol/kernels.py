@@ -83,6 +83,18 @@ def take_results(core_address: int) -> tuple[int, int]:
     return result_count, release_count
 
 
+@compile_kernel(0, 0, 0)
+def find_incoming_slot(core_address: int, address: int, tag: int) -> int:
+    """Return the index of the slot that is receiving the payload with `tag`, or -1."""
+    core, slots, result = view_core(core_address), view_connection(address).incoming, -1
+    state.lock_core(core)
+    for index in range(SLOT_COUNT):
+        if slots[index].state == state.RECEIVING and slots[index].tag == tag:
+            result = index
+    state.unlock_core(core)
+    return result
+
+
 @compile_kernel(0, 0)
 def close_connection(core_address: int, address: int) -> None:
     """Finish its payloads in both directions, and remove every reference to it."""
