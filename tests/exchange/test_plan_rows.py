@@ -100,3 +100,17 @@ def test_norm_does_not_depend_on_the_placement_or_order_of_rows(norm_type, scale
 
     expected = np.linalg.norm(matrix.ravel().astype(np.float64), norm_type)
     assert list(norms) == [pytest.approx(expected, rel=1e-7, abs=0)]
+
+
+def test_step_plan_keeps_the_newest_values_of_each_row_while_it_grows():
+    generator, plan, expected = np.random.default_rng(0), StepPlan(0, WIDTHS, 0), {}
+    for _ in range(20):
+        segment, ids = int(generator.integers(3)), generator.choice(300, 40, replace=False)
+        positions = plan.insert_rows(segment, ids)
+        values = generator.standard_normal((40, WIDTHS[segment]), np.float32)
+        expected.update(zip(positions.tolist(), values.copy(), strict=True))
+        plan.store_values(positions, values.ravel())
+
+    positions = generator.permutation(plan.count)
+    expected_values = np.concatenate([expected[position] for position in positions])
+    assert np.array_equal(plan.rows.gather_rows(positions), expected_values)

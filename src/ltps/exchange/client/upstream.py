@@ -182,7 +182,8 @@ class Upstream:
             if reply.encodings is not None:
                 values = plan.encoded_rows.store_rows(positions, reply.encodings, values)
             plan.check_values(positions, values)
-            plan.store_values(positions, values)
+            # A relay reuses its shared memory only once the worker has released it.
+            plan.store_values(positions, values.copy() if self.context.relay else values)
             is_final = reply.stage == Stage.FINAL and not reply.is_redirect
             if is_final and reply.selection is not None and not plan.has_values(fetch.positions):
                 raise ValueError(f"request {reply.number} of step {plan.step} lacks a row")

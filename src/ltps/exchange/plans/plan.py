@@ -37,13 +37,13 @@ def _extend_offsets(offsets: Ids, widths: Ids, keys: Ids, start: int, stop: int)
         offsets[position + 1] = offsets[position] + widths[keys[position, 1]]
 
 
-@njit(types.void(_VALUES, _INPUT, _IDS, _IDS), **_OPTIONS)
-def _gather_rows(packed: Values, values: Values, offsets: Ids, positions: Ids) -> None:
+@njit(types.void(_VALUES, _INPUT, _IDS, _IDS, _IDS), **_OPTIONS)
+def _gather_rows(packed: Values, values: Values, starts: Ids, offsets: Ids, positions: Ids) -> None:
     start = 0
     for position in positions:
         width = offsets[position + 1] - offsets[position]
         target = view_elements(packed, start, width)
-        source = view_elements(values, offsets[position], width)
+        source = view_elements(values, starts[position], width)
         for column in range(width):
             target[column] = source[column]
         start += width
@@ -77,7 +77,7 @@ def _scatter_rows(
         start += width
 
 
-@njit(types.void(_IDS, _VALUES, _IDS, _IDS, _VALUES), cache=True, **NO_ALLOCATION)
+@njit(types.void(_IDS, _VALUES, _IDS, _IDS, _INPUT), cache=True, **NO_ALLOCATION)
 def _assign_starts(starts: Ids, base: Values, offsets: Ids, positions: Ids, packed: Values) -> None:
     """Set `starts` to the locations of `positions` in `packed`, in values from `base`."""
     start = (get_pointer(packed) - get_pointer(base)) // base.itemsize
@@ -207,7 +207,7 @@ class Rows:
     def gather_parts(self, parts: list[tuple[Ids, Values]]) -> None:
         """Like `gather_rows`, for each of the disjoint `parts`."""
         for positions, packed in parts:
-            _gather_rows(packed, self.values, self.plan.offsets, positions)
+            _gather_rows(packed, self.values, self.plan.offsets, self.plan.offsets, positions)
 
     def take_rows(self, positions: Ids) -> tuple[Mask, Ids]:
         """Unset `positions`, but keep their values. Return which were set, as a mask and a list."""
@@ -241,6 +241,28 @@ class DeferredRows(Rows):
             _assign_starts(starts, NO_VALUES, offsets, positions, packed)
         for write in self._writes:
             _scatter_rows(NO_VALUES, starts, is_written, offsets, *write)
+
+
+class ReferencedRows(Rows):
+    """Keeps the stored arrays, which must not change, instead of copying their rows.
+
+    That saves a pass over rows that are only stored and gathered (journal/server-cpu.md).
+    """
+
+    def __init__(self, plan: Plan) -> None:
+        super().__init__(plan)
+        self._arrays: list[Values] = []
+        self._starts = NO_POSITIONS
+
+    def store_rows(self, positions: Ids, packed: Values) -> None:
+        if len(self._starts) < self.plan.count:
+            self._starts = extend_zeros(self._starts, self.plan.capacity)
+        self._arrays.append(packed)
+        _assign_starts(self._starts, NO_VALUES, self.plan.offsets, positions, packed)
+
+    def gather_parts(self, parts: list[tuple[Ids, Values]]) -> None:
+        for positions, packed in parts:
+            _gather_rows(packed, NO_VALUES, self._starts, self.plan.offsets, positions)
 
 
 def extend_zeros(array: np.ndarray, length: int) -> np.ndarray:

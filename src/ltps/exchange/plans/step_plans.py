@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from ltps.exchange.compact.encoded_row_cache import EncodedRowCache
-from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, Rows, extend_zeros
+from ltps.exchange.plans.plan import NO_POSITIONS, Mask, Plan, ReferencedRows, extend_zeros
 from ltps.exchange.wire.payloads import Reply, Stage
 from ltps.link.interfaces import PeerId
 from ltps.tensors.id_index import extend_array
@@ -53,7 +53,7 @@ class StepPlan(Plan):
         """Requests go to the owners of this step, which a redirect changes."""
         # A reference cycle would keep the values until the next full garbage collection.
         self._proxy = weakref.proxy(self)
-        self.rows = Rows(self._proxy)
+        self.rows = ReferencedRows(self._proxy)
         self.stages = np.zeros(capacity, np.int8)
         self.revisions = np.zeros(capacity, np.int32)
         """When each value was stored; 0 if there is none."""
@@ -99,6 +99,7 @@ class StepPlan(Plan):
         return matches
 
     def store_values(self, positions: Ids, packed: Values) -> None:
+        """The plan keeps `packed`, which must not change."""
         self.rows.store_rows(positions, packed)
         self.revision += 1
         self.revisions[positions] = self.revision
@@ -118,7 +119,7 @@ class StepPlan(Plan):
 
     def discard_values(self) -> None:
         """Free the values. A later read requests its rows again."""
-        self.rows, self.stored_value_count = Rows(self._proxy), 0
+        self.rows, self.stored_value_count = ReferencedRows(self._proxy), 0
         self.encoded_rows = EncodedRowCache(self._proxy)
         self.revisions[:] = 0
 
