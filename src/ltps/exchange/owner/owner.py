@@ -30,7 +30,7 @@ from ltps.exchange.owner.history import OwnerHistory, VersionHistory
 from ltps.exchange.owner.owned_rows import OwnedRows
 from ltps.exchange.owner.savepoints import Savepoints
 from ltps.exchange.owner.updater import ClippedRows, Update, Updater
-from ltps.exchange.plans.plan import Rows
+from ltps.exchange.plans.plan import DeferredRows, Rows
 from ltps.exchange.plans.step_plans import StepPlan
 from ltps.exchange.wire.messages import ClientState, JoinOffer
 from ltps.exchange.wire.payloads import (
@@ -246,7 +246,8 @@ class Owner(Hop):
         self._updater.set_hyperparameters(msgspec.msgpack.decode(data))
 
     def _create_open_step(self) -> _OpenStep:
-        return _OpenStep(self._inbox.open_step(self.version), Rows(self._plans[self.version]))
+        rows = DeferredRows(self._plans[self.version])
+        return _OpenStep(self._inbox.open_step(self.version), rows)
 
     @property
     def published_version(self) -> int:
@@ -440,7 +441,7 @@ class Owner(Hop):
             self._summary = StepSummary(self.version, self._hyperparameters, description.reference)
         current.segments.update(description.segments)
         is_tile = bucket in self._tile_plans
-        rows = Rows(self._tile_plans[bucket]) if is_tile else current.table_rows
+        rows = DeferredRows(self._tile_plans[bucket]) if is_tile else current.table_rows
         for part in (parts := self._take_parts(gathering)):
             part.add_to(rows)
         for late in self._inbox.list_earlier_gatherings(gathering):
@@ -465,8 +466,10 @@ class Owner(Hop):
                 or is_splittable[plan.groups[plan.is_private[: plan.count]]].all()
             ):
                 return  # A table has gained momentum since its rows were marked.
-            positions = positions.compress(~plan.is_private[positions])
-            rows.is_set[positions] = False
+            is_private, current.table_rows = plan.is_private[positions], DeferredRows(plan)
+            if len(held := positions.compress(is_private)):
+                current.table_rows.store_rows(held, rows.gather_rows(held))
+                positions = positions.compress(~is_private)
         self._submit_rows(bucket, rows, positions)
 
     def _take_late_parts(self, bucket: int) -> list[LatePart]:

@@ -115,8 +115,11 @@ class Updater:
     def average_rows(self, step: int, rows: Rows, positions: Ids, is_clipped: bool) -> list[Update]:
         """Omit the rows that are not finite, and log them."""
         updates, divisor = [], np.float32(self._context.config.cluster.worker_count)
-        for segment, part, windows in self._sort_rows(rows.plan, positions):
-            ids, gradient = rows.plan.ids[part], rows.gather_rows(part).reshape(len(part), -1)
+        plan, tables = rows.plan, list(self._sort_rows(rows.plan, positions))
+        parts = [(part, np.empty(plan.count_values(part), np.float32)) for _, part, _ in tables]
+        rows.gather_parts(parts)
+        for (segment, part, windows), (_, packed) in zip(tables, parts, strict=True):
+            ids, gradient = plan.ids[part], packed.reshape(len(part), -1)
             gradient /= divisor
             is_all_finite = (is_finite := find_finite_rows(gradient, is_clipped)).all()
             for shard, window in windows:
