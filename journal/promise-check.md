@@ -268,3 +268,8 @@ A review of the changes to tests and checkers since `df95a4f` found these weaken
 
 Not covered: promise 3 at full size or with idle cores; optimizers other than SGD, Adagrad and Adam; exact values with
 the default encodings; duplicates, reordering and rate limits; standby coordinators; destroyed hosts.
+
+## Promises that were reworded
+
+`docs/guarantees.md` was compared with that of 0.4.0 (`db24485`). Two promises had been relaxed by their wording, and a new feature breaks a third.
+Their wording is restored, and `tests/known_issues/test_broken_promises.py` shows each breach in the simulator, beside a case that passes.
