@@ -10,7 +10,7 @@ if TYPE_CHECKING:
     from ltps import evaluation as evaluation
     from ltps import torch as torch
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 install_kernel_locator()
 
