@@ -10,7 +10,7 @@ Flags were not restored, so that their branches would run again, and each such r
 
 | Option | Result |
 |---|---|
-| Extend the slice | Five rounds had not exhausted its misses, and it cannot enter installed packages |
+| Extend the slice | Five extensions had not exhausted its misses, and it cannot enter installed packages |
 | All plain variables, by name | Not built. It restores a flag without the hook that the flag guards, and separates aliases |
 | Pickle the frames | Not built. It runs code from a checkpoint, and copies the data set at every step |
 | A graph of the reachable objects, polled at each step (chosen) | Below |

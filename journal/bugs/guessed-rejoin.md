@@ -16,7 +16,7 @@
 
 The worker loaded the last state that it had submitted, and moved only its data position to the open step, by the size of an
 earlier step. What the script would have done in the missed iterations cannot be known without running them. Two earlier
-rounds had added a state submission or a rule for each case that was found.
+fixes had added a state submission or a rule for each case that was found.
 
 ## Fix
 
