@@ -37,6 +37,18 @@ SETTINGS = {
 FAULTS = [{"drop": 0.1, "duplicate": 0.05, "reorder": 0.05}]
 
 
+def create_signaling_script(worker_index, step, signal_number):
+    """That worker signals itself once, while it computes, so no batch of it is partly sent."""
+    statements = f"""
+        marker = pathlib.Path(__file__).with_name("signaled")
+        position = trainer.worker_index, trainer.step_index
+        if position == ({worker_index}, {step}) and not marker.exists():
+            marker.touch()
+            os.kill(os.getpid(), {signal_number:d})
+        trainer.step()"""
+    return "import os, pathlib" + COUNTING_SCRIPT.replace("\n        trainer.step()", statements)
+
+
 def get_batch_counts(job):
     """Return how often each row and the dense value of each step and partition were applied."""
     model = job.load_model()
@@ -63,9 +75,13 @@ def test_each_batch_is_applied_once_through_relays(jobs, settings):
 
 @pytest.mark.parametrize("node", ["worker:1", "relay:3"])
 def test_killed_process_causes_no_double_count_and_only_a_relay_a_rollback(jobs, node):
-    job = jobs.start_job(jobs.write_job(COUNTING_SCRIPT, SETTINGS), faults=FAULTS)
-    job.wait_for_step(20)
-    job.signal_node(node)
+    script = (
+        COUNTING_SCRIPT if node == "relay:3" else create_signaling_script(1, 25, signal.SIGKILL)
+    )
+    job = jobs.start_job(jobs.write_job(script, SETTINGS), faults=FAULTS)
+    if node == "relay:3":
+        job.wait_for_step(20)
+        job.signal_node(node)
     job.wait_for_exit()
     counts = get_batch_counts(job)
     if node == "relay:3":  # Its workers may rejoin after the restored step.
@@ -86,11 +102,10 @@ def test_paused_worker_holds_up_its_host_only_at_the_staleness_bound(jobs):
         "sync.loss_limit": 0.3,
         "sync.step_deadline_ms": 500,
     }
-    job = jobs.start_job(jobs.write_job(COUNTING_SCRIPT, settings))
-    job.wait_for_step(10)
-    job.signal_node("worker:2", signal.SIGSTOP)
-
-    delay = job.wait_for_event("step_delayed", cause="computing_workers", hop="relay")
+    job = jobs.start_job(jobs.write_job(create_signaling_script(2, 10, signal.SIGSTOP), settings))
+    delay = job.wait_for_event(
+        "step_delayed", lambda event: event["step"] >= 10, cause="computing_workers", hop="relay"
+    )
     closed = job.wait_for_event("step_closed", hop="aggregator", shard=0, step=delay["step"] - 1)
     assert closed["sites"][0]["absent_senders"] == delay["absent_senders"] == ["worker:2"]
     job.signal_node("worker:2", signal.SIGCONT)

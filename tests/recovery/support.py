@@ -41,6 +41,17 @@ def wait_for_next_checkpoint(job: Job) -> Record:
     return wait_for_next_event(job, "checkpoint_saved", started["time"])
 
 
+def wait_for_working_servers(job: Job) -> None:
+    """Wait for a checkpoint, and until each server has work: only then its loss ends a generation.
+
+    A server whose restart backoff outlasts the recovery gets its work back by a placement change.
+    """
+    start = time.time()
+    wait_for_next_checkpoint(job)
+    for index in range(SHARD_COUNT):
+        wait_for_next_event(job, "step_closed", start, node=f"server:{index}")
+
+
 def stop_job(job: Job) -> Record:
     job.process.send_signal(signal.SIGTERM)
     job.wait_for_exit(ExitCode.TERMINATED)

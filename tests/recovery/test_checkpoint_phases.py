@@ -14,6 +14,7 @@ from tests.recovery.support import (
     stop_job,
     wait_for_next_checkpoint,
     wait_for_next_event,
+    wait_for_working_servers,
     write_job,
 )
 from tests.support.jobs import Job, JobRunner, Settings, wait_until
@@ -43,7 +44,7 @@ def crash_servers(jobs: JobRunner, job: Job, points: list[str]) -> None:
         start = time.time()
         trigger_crash(jobs, job, point)
         wait_for_next_event(job, "generation_started", start)
-        wait_for_next_checkpoint(job)
+        wait_for_working_servers(job)
     stop_job(job)
     assert len(job.read_events("generation_started")) > len(points)
 

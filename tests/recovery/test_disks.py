@@ -21,6 +21,7 @@ from tests.recovery.support import (
     wait_for_generation,
     wait_for_next_checkpoint,
     wait_for_next_event,
+    wait_for_working_servers,
     write_job,
 )
 from tests.support.jobs import Job
@@ -67,7 +68,7 @@ def test_node_returns_with_a_damaged_disk(jobs, node):
         start = time.time()
         restart_with_damage(job, node, damage)
         wait_for_next_event(job, "process_started", start, node=node)
-        wait_for_next_checkpoint(job)
+        wait_for_working_servers(job)
     stop_job(job)
     rollback_count = len(job.read_events("generation_started")) - 1
     assert rollback_count >= len(damages) if node == "server:1" else rollback_count == 0
