@@ -28,6 +28,7 @@ TUNING_WORKLOADS = {
     "mlp:momentum": Workload(dense.Mlp, 400, ("momentum", 0.8)),
     "mlp:rmsprop": Workload(dense.Mlp, 400, ("rmsprop", 0.008)),
     "mlp:adagrad": Workload(dense.Mlp, 400, ("adagrad", 0.1)),
+    "mlp:adafactor": Workload(dense.Mlp, 400, ("adafactor", 0.256)),
     "precise_mlp:adam": _PRECISE_MLP,
     "warm_precise_mlp:adam": Workload(
         dense.PreciseMlp, 400, ("adam", 0.0016), pretraining=_PRECISE_MLP
@@ -61,6 +62,7 @@ TUNING_WORKLOADS = {
     "short_news:sparse_adam": Workload(table.LargeNews, 100, tables=("sparse_adam", 0.08)),
     "rare_eta:sgd": Workload(table.RareEta, 600, tables=("sgd", 16.0)),
     "ranker:rowwise_adagrad": _RANKER,
+    "nadam_ranker:adagrad": Workload(table.Ranker, 300, ("nadam", 0.016), ("adagrad", 0.2)),
     "warm_ranker:adagrad": Workload(
         table.Ranker, 400, ("adam", 0.0001), ("adagrad", 0.08), _RANKER
     ),

@@ -25,6 +25,9 @@ OPTIMIZERS = {
     "high_momentum": functools.partial(optim.SGD, momentum=0.98),
     "amsgrad": functools.partial(optim.Adam, betas=(0.9, 0.95), amsgrad=True),
     "centered_rmsprop": functools.partial(optim.RMSprop, momentum=0.9, centered=True),
+    # The shards lack these two, so they run on the workers.
+    "nadam": optim.NAdam,
+    "adafactor": optim.Adafactor,
 }
 RATE_DECAYS = {
     "none": lambda progress: 1.0,

@@ -16,8 +16,9 @@ from benchmarks.quality_suite.reference import evaluate_model_file, train_refere
 from benchmarks.quality_suite.runner import Run, RunOptions, RunResult, execute_run, select_part
 from benchmarks.quality_suite.task import OVERALL
 from benchmarks.quality_suite.tune import MIN_IMPROVEMENT, tune_workload
-from benchmarks.quality_suite.workload import Workload
+from benchmarks.quality_suite.workload import OPTIMIZERS, Workload
 from ltps.tensors.model import OptimizerKind
+from ltps.torch.model.script_optimizers import get_optimizer_kind
 
 FROZEN_TABLE = "segments:adam", "nodes.weight"
 
@@ -28,8 +29,9 @@ def test_catalog_covers_every_optimizer_and_holds_out_a_third():
         for workload in catalog.TUNING_WORKLOADS.values()
         for choice in (workload.dense, workload.tables)
     ]
-    shard_kinds = set(get_args(OptimizerKind)) - {"worker"}  # Workers run PyTorch's own code.
-    assert {choice[0] for choice in choices if choice} >= shard_kinds != set()
+    optimizers = [OPTIMIZERS[choice[0]]([torch.zeros(1, 1)], lr=1) for choice in choices if choice]
+    kinds = {get_optimizer_kind(optimizer, tables=()) for optimizer in optimizers}
+    assert kinds >= set(get_args(OptimizerKind)) != set()
     assert 3 * len(catalog.HELD_OUT_WORKLOADS) >= len(catalog.WORKLOADS)
     tuning_tasks, held_out_tasks = (
         {workload.task_class for workload in catalog.SPLITS[split].values()}
