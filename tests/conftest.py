@@ -1,7 +1,9 @@
 """Fixtures and settings that all tests share."""
 
 import gc
+import random
 import sys
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,7 +14,9 @@ from ltps.launcher.runtime import configure_environment
 
 configure_environment()
 
-from tests.support.jobs import JobRunner  # noqa: E402  (imports NumPy)
+import numpy as np  # noqa: E402
+
+from tests.support.jobs import JobRunner  # noqa: E402
 from tests.support.ordering import order_tests  # noqa: E402
 
 # Fixed examples and no time limits. `--hypothesis-profile=default` draws random examples.
@@ -33,8 +37,13 @@ def jobs(tmp_path: Path) -> Iterator[JobRunner]:
         yield runner
 
 
-def pytest_runtest_setup():
-    """A Trainer that an earlier test created in this process must not pool this test's metrics."""
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    """No test depends on the random numbers or the Trainers of earlier ones in its process."""
+    seed = zlib.crc32(item.name.encode())
+    random.seed(seed)
+    np.random.seed(seed)
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.manual_seed(seed)
     if module := sys.modules.get("ltps.torch.validation.pooled_metrics"):
         module._current = None
 
