@@ -56,7 +56,7 @@ def test_drained_aggregator_waits_for_a_live_workers_dense_gradient(jobs, has_re
     }
     job = jobs.start_job(write_job(jobs, SCRIPT, SETTINGS | settings))
     wait_for_script(jobs, job)
-    delay = job.wait_for_event("step_delayed", hop="aggregator", step=5)
+    delay = job.wait_for_event("step_delayed", hop="aggregator", site="b", step=5)
     drain = jobs.start_command(["drain", job.output_directory, delay["node"]])
     job.wait_for_event("placement_changed")
     if is_killed:

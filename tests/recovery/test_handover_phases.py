@@ -29,8 +29,9 @@ def wait_for_paused_server(jobs: JobRunner, job: Job) -> tuple[str, int]:
     return job.read_events("process_started", pid=pid)[-1]["node"], pid
 
 
-def inject_fault(jobs: JobRunner, job: Job, fault: str, node: str, pid: int) -> None:
-    start = time.time()
+def inject_fault(jobs: JobRunner, job: Job, fault: str, start: float) -> None:
+    """`start` precedes the pause, since the server can be lost before this process sees that."""
+    node, pid = wait_for_paused_server(jobs, job)
     if fault == "coordinator":
         job.signal_node("coordinator:0")
     elif fault == "partition":
@@ -47,13 +48,16 @@ def inject_fault(jobs: JobRunner, job: Job, fault: str, node: str, pid: int) -> 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "partition", "coordinator"])
 def test_fault_during_a_handover_leaves_the_exact_state(jobs, fault):
-    job = start_job(jobs, {**EXACT, "cluster.failure_timeout_s": 2})
+    # While the test replaces the coordinator, the paused server must not be lost.
+    timeout_s = 5 if fault == "coordinator" else 2
+    job = start_job(jobs, {**EXACT, "cluster.failure_timeout_s": timeout_s})
     for point in HANDOVER_POINTS:
         placements = [record for record in job.read_events() if "shard_servers" in record]
         source = f"server:{placements[-1]['shard_servers'][0]}"
+        start = time.time()
         (jobs.directory / f"{point}.pause").touch()
         drain = jobs.start_command(["drain", job.output_directory, source])
-        inject_fault(jobs, job, fault, *wait_for_paused_server(jobs, job))
+        inject_fault(jobs, job, fault, start)
         drain.wait_for_exit()
         start = time.time()
         job.signal_node(source)
