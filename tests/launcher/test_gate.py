@@ -23,7 +23,8 @@ from ltps.evaluation import open_checkpoint
 
 checkpoint = open_checkpoint()
 print("evaluating", flush=True)
-time.sleep(float(os.environ.get("DELAY_S", 0)))
+while "HOLD_PATH" in os.environ and os.path.exists(os.environ["HOLD_PATH"]):
+    time.sleep(0.02)
 checkpoint.log_metrics({"auc": float(os.environ["AUC"])})
 """
 
@@ -59,10 +60,12 @@ def list_defects(jobs, *directories):
 
 
 def test_missed_threshold_fails_every_host_and_starts_no_other_job(jobs):
-    environment = {"AUC": "0.25", "DELAY_S": "1"}
+    (hold_path := jobs.directory / "hold").touch()
+    environment = {"AUC": "0.25", "HOLD_PATH": str(hold_path)}
     hosts = start_hosts(jobs, write_job(jobs, create_script()), environment=environment)
     wait_until(lambda: "evaluating" in hosts[0].read_output())
     hosts[0].signal_node("coordinator:0")  # Its successor decides the result.
+    hold_path.unlink()
     reason = "no checkpoint reached checkpoint.best_threshold = 0.8: the best auc is 0.25"
     for host in hosts:
         host.wait_for_exit(ExitCode.FAILED)
@@ -127,7 +130,7 @@ def test_best_checkpoint_replaces_a_last_one_that_has_not_passed(
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_job_is_delivered_once_although_its_last_evaluation_is_interrupted(jobs, signal_number):
     job_file = write_job(jobs, create_script())
-    job = jobs.start_job(job_file, environment={"AUC": "0.9", "DELAY_S": "1000"})
+    job = jobs.start_job(job_file, environment={"AUC": "0.9", "HOLD_PATH": str(job_file)})
     wait_until(lambda: "evaluating" in job.read_output())
     check_report(job, 1)
     job.signal_host(signal_number)

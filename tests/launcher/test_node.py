@@ -50,6 +50,7 @@ def wait_for_exits(hosts, expected_exit_code=0):
 def test_results_are_collected_without_a_shared_filesystem(jobs, tmp_path):
     (tmp_path / "evaluate.py").write_text(EVALUATION_SCRIPT)
     settings = {**SETTINGS, "checkpoint.interval_s": 1, "job.evaluation_script": "evaluate.py"}
+    settings["transport.reroute"] = False  # Any pause would open source ports outside the range.
     job_file = jobs.write_job(create_script(), settings)
     workers = jobs.start_node(job_file, "workers", worker_count=2)
     servers = jobs.start_node(
