@@ -62,14 +62,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the steps miss the deadline."
-      - alert: LtpsGradientsExpired
-        expr: >-
-          rate(ltps_discarded_blocks_total{reason="expired"}[5m])
-          / ignoring (reason) rate(ltps_computed_blocks_total[5m]) > 0.01
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value | humanizePercentage }} of the gradient expires before it is applied."
       - alert: LtpsNodesLost
         expr: ltps_nodes{state="lost"} > 0
         for: 2m

@@ -8,8 +8,6 @@ tests:
       - {series: ltps_deadline_misses_total, values: 0x5 1x4}
       - {series: ltps_checkpoint_age_seconds, values: 75x10}
       - {series: ltps_checkpoint_interval_seconds, values: 60x10}
-      - {series: ltps_computed_blocks_total, values: 0+100000x10}
-      - {series: 'ltps_discarded_blocks_total{reason="expired"}', values: 0+10x10}
       - {series: 'ltps_discarded_blocks_total{reason="non_finite"}', values: 0+0x10}
       - {series: 'ltps_nodes{role="worker",state="lost"}', values: _x9 1 1}
     promql_expr_test:
@@ -24,8 +22,6 @@ tests:
       - {series: 'ltps_checkpoint_interval_seconds{instance="unsaved"}', values: 60x10}
       - {series: 'ltps_steps_total{instance="late"}', values: 0+150x10}
       - {series: 'ltps_deadline_misses_total{instance="late"}', values: 0+5x10}
-      - {series: 'ltps_computed_blocks_total{instance="lossy"}', values: 0+1000x10}
-      - {series: 'ltps_discarded_blocks_total{instance="lossy",reason="expired"}', values: 0+50x10}
       - {series: 'ltps_link_degraded{instance="lossy"}', values: 1x10}
       - {series: 'ltps_bias_applied_ratio{instance="lossy"}', values: 0.85x10}
       - {series: 'ltps_discarded_blocks_total{instance="nan",reason="non_finite"}', values: 0x8 7 7}
@@ -52,7 +48,6 @@ tests:
           - {labels: '{alertname="LtpsTrainingStalled",instance="stalled"}', value: 1}
           - {labels: '{alertname="LtpsCheckpointOverdue",instance="unsaved"}', value: 1}
           - {labels: '{alertname="LtpsDeadlineMisses",instance="late"}', value: 1}
-          - {labels: '{alertname="LtpsGradientsExpired",instance="lossy"}', value: 1}
           - {labels: '{alertname="LtpsLinkDegraded",instance="lossy"}', value: 1}
           - {labels: '{alertname="LtpsSilentBias",instance="lossy"}', value: 1}
           - {labels: '{alertname="LtpsNonFiniteGradients",instance="nan"}', value: 1}

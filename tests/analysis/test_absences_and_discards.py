@@ -3,16 +3,20 @@
 import json
 import lzma
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from ltps.analysis.verification import verify_records
+from ltps.analysis.verification.loss_limit import _check_absent_senders
 from ltps.exchange.hop.loss_limit import LossLimit, SiteStatus
 from ltps.exchange.wire.payloads import SHARED
 from ltps.logs.exchange_events import (
+    BucketAbsence,
     GradientAccount,
     GradientDiscarded,
     GradientForwarded,
+    SiteCounts,
     StepDelayed,
 )
 from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
@@ -79,6 +83,17 @@ def test_absent_sender_that_no_bucket_counts_is_found(records, field):
         absence[field] = 0
     [violation] = list_violations(records)
     assert "did not count the absent senders" in violation
+
+
+@pytest.mark.parametrize(
+    ("role", "worker_count", "is_violation"),
+    [("server", 1, False), ("server", 0, True), ("relay", 1, True)],
+)
+def test_only_aggregators_may_share_an_absent_worker(role, worker_count, is_violation):
+    site = SiteCounts("c", 72, 24, 0, 24, [f"{role}:0", f"{role}:1"])
+    site.bucket_absences = [BucketAbsence(worker_count, 3, 2)]
+    event = SimpleNamespace(end_to_end_missing_fraction=1 / 3)
+    assert bool(list(_check_absent_senders(event, site, 0.5))) == is_violation
 
 
 def test_estimate_for_workers_that_only_the_rows_lacked_is_found(records):

@@ -1,5 +1,7 @@
 """At up to 10% loss, every step must meet its deadline."""
 
+from ltps.link.transport.faults_file import FaultRule
+from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
 from tests.known_issues.support import mark_known_issue
 from tests.support.scripts import write_job
 
@@ -37,3 +39,14 @@ def test_job_with_adam_meets_its_deadline_if_one_link_fails_for_a_tenth_of_the_t
     job = jobs.run_job(write_job(jobs, script, settings), faults=faults)
     intervals_ms = [event["interval_ms"] for event in job.read_events("step_closed", hop="shard")]
     assert max(filter(None, intervals_ms)) < settings["sync.step_deadline_ms"]
+
+
+@mark_known_issue("`ltps verify` calls the link insufficient, although it suffices from the start")
+def test_job_meets_its_deadline_after_a_link_slows_to_a_sufficient_rate():
+    """With `start_s=0`, the longest step takes 282 of 300 ms."""
+    settings = {"cluster.sites": ["a"], "job.step_count": 20, "checkpoint.interval_s": 60}
+    rules = [FaultRule(source="worker:1", rate_mbit=20, start_s=0.5)]
+    workload = WorkloadOptions(weight_row_count=2000)
+    for seed in range(3):
+        result = run_scenario(Scenario(seed, create_config(settings), workload, rules))
+        assert result.verification.promises[2].status == "passed"

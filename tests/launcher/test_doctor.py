@@ -13,6 +13,9 @@ from ltps.analysis.report import build_report
 from ltps.analysis.series import Quantiles
 from ltps.launcher import diagnostics
 from ltps.launcher.directories import is_job_running, lock_output_directory
+from ltps.simulation import create_config
+from ltps.tensors import memory_limit
+from ltps.tensors.model import GroupSpec, ModelSpec, ParameterSpec
 from tests.analysis.synthetic_job import SyntheticJob, summarize_records, write_logs
 from tests.launcher.scripts import create_script
 from tests.support.jobs import run_ltps
@@ -53,6 +56,28 @@ def test_software_aes_is_reported(monkeypatch):
     assert "218.1 Mbit/s; AES runs in software" in get_warnings()
 
 
+@pytest.mark.parametrize(
+    ("optimizer", "settings", "available_mib", "level", "text"),
+    [
+        ("sparse_adam", {}, 2000, "ok", "256 MiB for its shards, and 768 MiB for standby"),
+        ("rowwise_adagrad", {}, 2000, "ok", "87 MiB for its shards, and 260 MiB for standby"),
+        ("sparse_adam", {}, 1100, "warning", "would refuse the copies"),
+        ("sparse_adam", {"checkpoint.standby_interval_step_count": 0}, 1100, "ok", "256 MiB"),
+        ("sparse_adam", {"cluster.server_count": 1}, 700, "warning", "768 MiB for its shards; the"),
+    ],
+)
+def test_memory_estimate_counts_standby_copies(
+    monkeypatch, optimizer, settings, available_mib, level, text
+):
+    limit = memory_limit.MemoryLimit(available_mib << 20, 2000 << 20)
+    for module in diagnostics, memory_limit:
+        monkeypatch.setattr(module, "read_memory_limit", lambda: limit)
+    table = ParameterSpec("table", (1 << 20, 64), 0, is_table=True)
+    model = ModelSpec((table,), (GroupSpec(optimizer, {}),))
+    finding = diagnostics.check_server_memory(create_config(settings), model)
+    assert finding.level == level and text in finding.message
+
+
 def test_bandwidth_that_no_server_has_is_an_error(jobs):
     settings = {"cluster.worker_count": 512, "cluster.shard_count": 1, "sync.step_deadline_ms": 100}
     job_file = jobs.write_job(create_script("model = torch.nn.Linear(1000, 1000)"), settings)
@@ -72,6 +97,7 @@ def test_traffic_estimate_counts_dense_and_table_rows(jobs):
     settings = {"cluster.worker_count": 6, "cluster.shard_count": 6, "cluster.server_count": 3}
     settings |= {"cluster.sites": ["a", "b", "c"], "job.step_count": 4}
     output = run_ltps("doctor", jobs.write_job(TABLE_SCRIPT, settings)).stdout
+    assert "memory per server: about 5 MiB for its shards, and 15 MiB for standby" in output
     sizes = re.findall(r"bandwidth per ([a-z ]+):.*\((\S+) MB per step", output)
     dense_mb, rows_mb = 1016 * 256e-6, 1000 * (256 + 3) * 1e-6
     site_mb = dense_mb + 2 * rows_mb

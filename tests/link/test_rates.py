@@ -134,11 +134,7 @@ def test_counters_show_the_loss_before_parity_and_repairs(chunk_count, loss):
     assert lost_fraction == pytest.approx(loss, rel=0.1)
 
 
-@pytest.mark.parametrize(
-    ("chunk_count", "loss", "max_overhead"), [(7, 0.1, 0.58), (40, 0.1, 0.28), (500, 0.2, 0.45)]
-)
-def test_parity_and_repairs_have_a_bounded_overhead(chunk_count, loss, max_overhead):
-    """For a risk of 1% at 10% loss, 7 chunks need 4 symbols of parity, and 40 need 11."""
+def measure_repair_overhead(chunk_count, loss):
     network = create_measured_network(loss, delay_ms=0)
     sender, receiver = network.hosts
     payload_count = max(20_000 // chunk_count, 200)
@@ -147,7 +143,15 @@ def test_parity_and_repairs_have_a_bounded_overhead(chunk_count, loss, max_overh
         sender.send_payload(receiver, tag, create_payload(chunk_count * 1416))
         network.run_until_idle()
     size = sender.get_counters().sent_bytes_by_site["b"] - start_size
-    assert size / (payload_count * chunk_count * 1500) < 1 + max_overhead
+    return size / (payload_count * chunk_count * 1500) - 1
+
+
+@pytest.mark.parametrize(
+    ("chunk_count", "loss", "max_overhead"), [(7, 0.1, 0.58), (40, 0.1, 0.28), (500, 0.2, 0.45)]
+)
+def test_parity_and_repairs_have_a_bounded_overhead(chunk_count, loss, max_overhead):
+    """For a risk of 1% at 10% loss, 7 chunks need 4 symbols of parity, and 40 need 11."""
+    assert measure_repair_overhead(chunk_count, loss) < max_overhead
 
 
 @pytest.mark.parametrize("mtu", [1500, 9000])

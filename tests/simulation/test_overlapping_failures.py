@@ -97,9 +97,25 @@ def test_loss_within_the_limit_waits_for_a_silent_node_only_at_the_bound(silent_
     slow_steps = {item["step"] for item in steps[1:-1] if item["interval_ms"] > 300}
     # The last step waits for everyone.
     assert slow_steps <= bound_steps and len(slow_steps) == (silent_node == "reader")
-    # The paused reader is omitted from `sync.staleness_bound` steps of 210 ms. It then computes
-    # the rest of its batch, which takes at most 33 ms.
+    # The paused reader is omitted from `sync.staleness_bound` steps of 210 ms, the first of which
+    # began up to 33 ms before the pause.
     assert max(item["interval_ms"] for item in steps[1:-1]) <= 2000 - 2 * 210 + 33
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_reader_that_pauses_as_a_step_begins_is_omitted_up_to_the_bound(has_relay):
+    settings = {"cluster.worker_count": 9, "cluster.failure_timeout_s": 10.0}
+    settings |= {"data.scope": "global", "sync.staleness_bound": 2, "checkpoint.interval_s": 60}
+    faults = [
+        Fault("pause", "worker:1", 2, 0.005, "pause_due"),
+        Fault("kill", "worker:7", 30, 0.01),
+    ]
+    simulation = create_simulation(faults, settings | {"transport.host_relay": has_relay})
+    simulation.run_until_version(15)
+    simulation.faults.observe_event("pause_due")
+    steps = run_to_end(simulation).get_records("step_closed", hop="shard")[1:-1]
+    [interval_ms] = [item["interval_ms"] for item in steps if item["interval_ms"] > 300]
+    assert interval_ms <= 2000 - 2 * 200
 
 
 def test_worker_that_is_lost_before_its_first_push_counts_until_its_eviction_is_announced():

@@ -93,8 +93,9 @@ def test_steps_and_a_recovery_across_an_integer_boundary(boundary, has_rewinds):
     assert first_steps == [boundary - 10, boundary // 8 * 8 if has_rewinds else boundary - 10]
 
 
-def test_memory_does_not_grow_with_steps():
-    result, sizes = run_soak(1000)
+@pytest.mark.parametrize("has_detours", [True, False])
+def test_memory_does_not_grow_with_steps(has_detours):
+    result, sizes = run_soak(1000, has_detours)
     assert_finished(result)
     assert {"coordinator:0", "server:0", "worker:0"} < set(sizes)
     assert all(0 < late < early + MAX_GROWTH_BYTES for early, late in sizes.values()), sizes

@@ -90,6 +90,7 @@ def _collect_findings(
         estimate = None
     elif estimate:
         yield from diagnostics.check_traffic(config, estimate)
+        yield diagnostics.check_server_memory(config, estimate.model)
     yield from diagnostics.check_deadline(config, estimate, earlier_run)
     for address in peers:
         yield from diagnostics.check_path(config, secret, address, estimate)

@@ -3,19 +3,13 @@
 from collections import Counter
 
 from ltps.coordinator.cluster import Cluster
-from ltps.exchange.rewind_limits import RETAINED_BYTE_LIMIT, count_dense_bytes, find_rewind_obstacle
+from ltps.exchange.rewind_limits import can_use_standby_copies
 from ltps.link.interfaces import Peer
-
-_LAG_STEP_COUNT = 3
-"""From a round's version until its copy is complete, and from the last version until the fence."""
 
 
 def choose_standbys(cluster: Cluster, owners: list[Peer], servers: list[Peer]) -> dict[int, int]:
     """Return the index of one of `servers` by shard, or none if no rewind could use the copies."""
-    interval, model = cluster.config.checkpoint.standby_interval_step_count, cluster.model
-    if not (interval and model) or find_rewind_obstacle(cluster.config, model):
-        return {}
-    if (interval + _LAG_STEP_COUNT) * count_dense_bytes(model) > RETAINED_BYTE_LIMIT:
+    if not (cluster.model and can_use_standby_copies(cluster.config, cluster.model)):
         return {}
     members = [item for item in cluster.membership.members.values() if item.peer.role == "server"]
     placements = filter(None, (member.known_placement for member in members))

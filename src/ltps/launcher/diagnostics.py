@@ -21,6 +21,7 @@ from ltps.analysis.summary_file import load_summary
 from ltps.checkpoint.score import BEST_DIRECTORY_NAME
 from ltps.config.schema import JobConfig
 from ltps.exchange.hop.step_timer import MIN_AUTOMATIC_TIMEOUT_S
+from ltps.exchange.rewind_limits import can_use_standby_copies
 from ltps.launcher.addresses import find_source_host, resolve_name
 from ltps.launcher.connection import NULL_SINK
 from ltps.launcher.path_probe import PathMeasurement, PathProber
@@ -31,7 +32,10 @@ from ltps.link.transport import socket_abi
 from ltps.link.transport.event_loop import EventLoop
 from ltps.link.transport.udp_endpoint import DEFAULT_BUFFER_SIZE
 from ltps.logs.event_log import list_logs
-from ltps.tensors.memory_limit import read_memory_limit
+from ltps.server import standby
+from ltps.tensors.memory_limit import has_free_memory, read_memory_limit
+from ltps.tensors.model import ModelSpec, ParameterSpec
+from ltps.tensors.optimizers import get_slot_count
 
 DATAGRAM_BYTES = 1472
 MAX_ENCRYPTION_TIME_S = 8e-6
@@ -163,6 +167,41 @@ def check_traffic(config: JobConfig, estimate: TrafficEstimate) -> Iterator[Find
             "stops crossing the links once it has moved to the only site that uses it"
         )
         yield Finding("ok", message)
+
+
+def _count_state_bytes(model: ModelSpec, parameter: ParameterSpec) -> int:
+    """Return the size of the values and their optimizer state, without indexes."""
+    shape, group_index = parameter.shape, parameter.group_index
+    if parameter.dynamic:
+        shape = parameter.dynamic.max_row_count or 0, shape[1]
+    value_count = math.prod(shape)
+    if group_index is None:
+        return 4 * value_count
+    group = model.groups[group_index]
+    slot_size = math.prod(shape[:1]) if group.optimizer == "rowwise_adagrad" else value_count
+    return 4 * (value_count + slot_size * get_slot_count(group.optimizer, group.options))
+
+
+def check_server_memory(config: JobConfig, model: ModelSpec) -> Finding:
+    """Compare what one server needs with this host's memory."""
+    shard_count, server_count = config.cluster.shard_count, config.cluster.get_server_count()
+    model_bytes = sum(_count_state_bytes(model, parameter) for parameter in model.parameters)
+    size = model_bytes * math.ceil(shard_count / server_count) // shard_count
+    has_copies = server_count > 1 and can_use_standby_copies(config, model)
+    copy_size = standby.COPY_MEMORY_FACTOR * size if has_copies else 0
+    message = f"memory per server: about {size / 2**20:,.0f} MiB for its shards"
+    if has_copies:
+        message += f", and {copy_size / 2**20:,.0f} MiB for standby copies and undo logs"
+    if any(item.dynamic and not item.dynamic.max_row_count for item in model.parameters):
+        message += ", without the rows of dynamic tables that have no max_row_count"
+    if size > read_memory_limit().available_bytes:
+        return Finding("warning", f"{message}; the shards do not fit on this host")
+    if copy_size > standby.NEGLIGIBLE_BYTES and not has_free_memory(
+        standby.MIN_FREE_MEMORY_FRACTION, size + copy_size
+    ):
+        advice = "on this host it would refuse the copies, and a lost server would cost a rollback"
+        return Finding("warning", f"{message}; {advice}")
+    return Finding("ok", message)
 
 
 def check_deadline(

@@ -46,6 +46,7 @@ class TrafficEstimate:
     movable_link_bytes: float
     """The part of `site_link_bytes` that learned homes can avoid."""
     overlap: OverlapSummary
+    model: ModelSpec
 
 
 class _DryRunSink(NullSink):
@@ -89,6 +90,7 @@ class _DryRunClient(WorkerClient):
         data_scope: DataScope,
         initial_state: WorkerState | None = None,
     ) -> Layout:
+        self.model = model
         self._layout = Layout.from_config(model, self.config)
         self._dense = np.zeros(
             (self._layout.segments[DENSE_SEGMENT].row_count, DENSE_WIDTH), np.float32
@@ -229,6 +231,7 @@ def estimate_traffic(config: JobConfig) -> TrafficEstimate | BaseException:
         link_fraction * site_bytes,
         link_fraction * min(movable_bytes, site_bytes),
         client.sink.overlap,
+        client.model,
     )
 
 

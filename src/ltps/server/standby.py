@@ -32,6 +32,8 @@ PIECE_SIZE = 512 << 10
 WINDOW_PIECE_COUNT = 4
 MIN_FREE_MEMORY_FRACTION, NEGLIGIBLE_BYTES = 0.1, 16 << 20
 """With less, a server frees what it keeps for a rewind, before its tables stop growing at 5%."""
+COPY_MEMORY_FACTOR = 3
+"""A copy needs this many times its size, with its rounds and with undo logs that still grow."""
 _OFFERED_ROUND_COUNT = 2
 _RETIREMENT_TIMEOUT_COUNT = 4
 """A copy whose stream has ended stays on offer for this long, while its successor is filled."""
@@ -279,7 +281,7 @@ class StandbyReceiver:
             source, piece = self._queue.popleft()
             if piece.shard_size is not None and self._is_due(piece.shard, source):
                 self._retire_copy(piece.shard)
-                size = 3 * piece.shard_size  # With its rounds, and with undo logs that still grow.
+                size = COPY_MEMORY_FACTOR * piece.shard_size
                 if size <= NEGLIGIBLE_BYTES or has_free_memory(MIN_FREE_MEMORY_FRACTION, size):
                     self._allocate_copy(source, piece, self._scope[1])
                     continue

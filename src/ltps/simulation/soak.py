@@ -18,10 +18,11 @@ SAMPLE_COUNT = 24
 MAX_GROWTH_BYTES = 32 << 10
 
 
-def measure_memory(process: SimulatedProcess) -> int:
+def measure_memory(process: SimulatedProcess, has_detours: bool) -> int:
     """Return the bytes that the node and its endpoint retain, without the simulator's objects.
 
-    One connection per node name does not count, since a forwarder opens those at any time.
+    With `has_detours`, one connection per node name does not count, since a forwarder opens those
+    at any time.
     """
     visited: dict[int, object] = {}
     stack: list[object] = [process.node, process.endpoint]
@@ -40,10 +41,13 @@ def measure_memory(process: SimulatedProcess) -> int:
         )
     remotes = (item for item in visited.values() if isinstance(item, Remote) and item.get_label())
     connection_sizes = {remote.get_name(): remote.connection.nbytes for remote in remotes}
-    return sum(map(sys.getsizeof, visited.values())) - sum(connection_sizes.values())
+    exempt_size = sum(connection_sizes.values()) if has_detours else 0
+    return sum(map(sys.getsizeof, visited.values())) - exempt_size
 
 
-def run_soak(step_count: int) -> tuple[SimulationResult, dict[str, tuple[int, int]]]:
+def run_soak(
+    step_count: int, has_detours: bool = True
+) -> tuple[SimulationResult, dict[str, tuple[int, int]]]:
     """Return the result, and each node's smallest size in the job's second and last quarter."""
     settings = {
         "job.step_count": step_count,
@@ -52,6 +56,7 @@ def run_soak(step_count: int) -> tuple[SimulationResult, dict[str, tuple[int, in
         "cluster.sites": ["a", "b"],
         "cluster.failure_timeout_s": 3,
         "checkpoint.interval_s": 1,
+        "transport.reroute": has_detours,
     }
     scenario = Scenario(
         config=create_config(settings),
@@ -64,7 +69,8 @@ def run_soak(step_count: int) -> tuple[SimulationResult, dict[str, tuple[int, in
         simulation.run_until_version(step_count * (index + 1) // (SAMPLE_COUNT + 1))
         for slot in simulation.cluster.slots:
             if slot.process:
-                sizes.setdefault(slot.process.name, []).append(measure_memory(slot.process))
+                size = measure_memory(slot.process, has_detours)
+                sizes.setdefault(slot.process.name, []).append(size)
     quarter = SAMPLE_COUNT // 4
     return simulation.run(), {
         name: (min(samples[quarter : 2 * quarter]), min(samples[-quarter:]))

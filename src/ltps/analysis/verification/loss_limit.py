@@ -7,7 +7,7 @@ from ltps.analysis.verification.discards import DiscardAudit
 from ltps.analysis.verification.history import History, ProcessLog
 from ltps.analysis.verification.lateness import LatenessAudit
 from ltps.logs.base import Event
-from ltps.logs.exchange_events import SiteCounts, StepClosed, StepDelayed
+from ltps.logs.exchange_events import BucketAbsence, SiteCounts, StepClosed, StepDelayed
 
 
 class LossLimitCheck(PromiseCheck):
@@ -100,7 +100,7 @@ def _check_absent_senders(event: StepClosed, site: SiteCounts, limit: float) -> 
     )
     if (
         sum(item.sender_count * item.bucket_count for item in absences) < len(site.absent_senders)
-        or any(item.worker_count < item.sender_count for item in absences)
+        or any(item.worker_count < _count_min_workers(item, site) for item in absences)
         or event.end_to_end_missing_fraction < fraction - FRACTION_TOLERANCE
     ):
         yield uncounted
@@ -109,3 +109,10 @@ def _check_absent_senders(event: StepClosed, site: SiteCounts, limit: float) -> 
             f"closed a bucket with {worst.worker_count} of {worst.due_worker_count} workers from "
             f"site {site.site} missing (loss_limit = {limit:g})"
         )
+
+
+def _count_min_workers(absence: BucketAbsence, site: SiteCounts) -> int:
+    """A site's aggregators divide the rows among them, so several can stand for one worker."""
+    if all(name.startswith("server:") for name in site.absent_senders):
+        return min(absence.sender_count, 1)
+    return absence.sender_count
