@@ -144,6 +144,20 @@ def test_limit_holds_for_each_site_of_a_shared_aggregator(lost_count, is_within_
     assert server.read_values(SHARED).max() == 2 * is_within_limit
 
 
+@pytest.mark.parametrize(("lost_count", "is_within_limit"), [(9, True), (12, False)])
+def test_limit_holds_for_the_site_of_a_spare_with_another_sites_partition(
+    monkeypatch, lost_count, is_within_limit
+):
+    """Both sites have aggregators, and the worker in site b trains a partition of site a."""
+    monkeypatch.setattr("ltps.exchange.hop.loss_limit.create_site_masks", lambda _: {"a": 0b11})
+    server = ScriptedServer([1], remote_size=1, loss_limit=0.25)
+    monkeypatch.setattr("ltps.exchange.topology.Topology.has_aggregators", lambda *_: True)
+    worker, aggregator = server.clients
+    server.push_step([worker], 1)
+    server.push_step([aggregator], 1, lost_count=lost_count)
+    assert closes_step(server) == is_within_limit
+
+
 def test_late_gradients_do_not_raise_the_limit():
     server = ScriptedServer([1] * 4, loss_limit=0.25)
     server.push_step(server.clients[1:], 1)

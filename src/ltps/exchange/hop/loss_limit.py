@@ -152,10 +152,11 @@ class LossLimit:
             return False  # The site's aggregator has applied the limit.
         if status.missing_fraction > limit + _ROUNDING_TOLERANCE:
             return True
-        if (
-            self._hop == "shard"
-            and not self._context.topology.has_aggregators(status.site)
-            and any(part.missing_count > limit * part.chunk_count for part in status.partials)
+        has_aggregators = self._context.topology.has_aggregators(status.site)
+        if self._hop == "shard" and any(
+            part.missing_count > limit * part.chunk_count
+            for part in status.partials
+            if not has_aggregators or part.client.peer.site != status.site
         ):
             return True  # The logs count each of these messages for the site of its sender.
         return bool(status.missing_workers) and self._exceeds_absence_limit(status)
