@@ -29,8 +29,10 @@ def run_job(jobs, aggregation: bool, faults: list[dict], settings: dict | None =
         aggregation or len(settings["cluster.sites"]) == 1
     )
     for event in closed_steps:
+        # A relay waits for half of its workers. The next hop applies the loss limit to the others.
+        limit = 0.5 if event["hop"] == "relay" else settings["sync.loss_limit"]
         for site in event["sites"]:
-            assert site["missing"] <= settings["sync.loss_limit"] * site["expected"], event
+            assert site["missing"] <= limit * site["expected"], event
     job.verify_logs()
     return job, job.get_report()
 
