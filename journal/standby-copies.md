@@ -66,6 +66,10 @@ The stream does not depend on generations: an undo is one more write, so a lost 
 While the log grows to its budget, page faults add 1-9 ms per step. The rest of a round's 3 ms per MB is encryption, the kernel and copies, of which none dominates.
 A snapshot now shares the before-images; that gain was not measured alone.
 
+The guess that fusing the copy with the update would save a fetch of each row was wrong. With cold caches, row-wise Adagrad took 125-167 ns per row, and 168-224 with the before-image.
+Alternating the two in blocks of 512 or 2,048 rows gave 166-230: the cost is the write to the log's memory. In `reference` on 3 cores, in one run each, rewinds raised a server's CPU time from 63-70 ms to 80-87,
+while a worker's went from 71-75 to 75-78. The before-images were 3% of that server's samples. On machines, a quarter of a server's bytes are the standby's, and they pass the socket's thread too.
+
 ## Versions that lack late gradients
 
 With early closes, nearly every version of a large job lacks some worker. Making every eighth step a flush would bring back the wait for the slowest one. Instead, a version
