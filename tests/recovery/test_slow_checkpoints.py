@@ -9,6 +9,14 @@ from tests.launcher.scripts import create_script
 from tests.recovery.support import wait_for_next_checkpoint
 from tests.support.scripts import create_disk_faults
 
+SLOW_COPY_SETTINGS = {
+    "cluster.worker_count": 1,
+    "transport.encoding": None,
+    "cluster.stall_timeout_s": 15,
+    # A new standby copy queues 2 MiB ahead of a part, which is over half of that timeout here.
+    "checkpoint.standby_interval_step_count": 0,
+}
+
 
 def test_coordinator_restart_during_a_slow_write_causes_no_rollback(jobs):
     settings = {
@@ -31,12 +39,7 @@ def test_coordinator_restart_during_a_slow_write_causes_no_rollback(jobs):
 
 
 def test_final_checkpoint_may_outlast_the_stall_timeout(jobs):
-    settings = {
-        "job.step_count": 20,
-        "cluster.worker_count": 1,
-        "transport.encoding": None,
-        "cluster.stall_timeout_s": 15,
-    }
+    settings = SLOW_COPY_SETTINGS | {"job.step_count": 20}
     script = create_script("model.table = torch.nn.Embedding(200_000, 16, sparse=True)")
     # Each server needs 25 s to copy its 6.4 MB to the other.
     faults = [{"source": "server", "destination": "server", "rate_mbit": 2, "buffer_kb": 64}]
@@ -45,14 +48,9 @@ def test_final_checkpoint_may_outlast_the_stall_timeout(jobs):
 
 
 def test_checkpoint_of_a_stop_may_outlast_the_stall_timeout(jobs):
-    settings = {
-        "cluster.worker_count": 1,
-        "transport.encoding": None,
-        "cluster.stall_timeout_s": 15,
-    }
     script = create_script("model.table = torch.nn.Embedding(200_000, 16, sparse=True)")
     faults = [{"source": "server", "destination": "server", "rate_mbit": 2, "buffer_kb": 64}]
-    job = jobs.start_job(jobs.write_job(script, settings), faults=faults)
+    job = jobs.start_job(jobs.write_job(script, SLOW_COPY_SETTINGS), faults=faults)
     job.wait_for_step(20)
     job.process.terminate()
     job.wait_for_exit(ExitCode.TERMINATED)

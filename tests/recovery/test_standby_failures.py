@@ -242,7 +242,7 @@ def test_job_whose_manifests_exceed_the_request_limit_of_etcd_resumes(jobs, etcd
     for step_count in 1, 3, 5:
         options = TRAINING_ROLES | {"overrides": {"job.step_count": step_count}}
         job = jobs.start_node(job_file, "output", run_coordinator=True, **options)
-        wait_for_exit(job, 30)
+        job.wait_for_exit()
     np.testing.assert_array_equal(job.load_model()["weight"], 5)
 
 
