@@ -7,6 +7,7 @@ import pytest
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Fault, Scenario, WorkloadOptions, create_config, run_scenario
 from ltps.simulation.training_script import TrainingScript
+from tests.support.scripts import continue_script
 
 WORKER_COUNT, SLOW_STEP = 16, 8
 SETTINGS = {
@@ -135,7 +136,7 @@ def test_step_closes_once_a_later_stage_has_its_retransmission(seed, staleness_b
 
 
 EXPENSIVE_SCRIPT = """
-import ctypes, time, torch, ltps.torch
+import ctypes, pathlib, time, torch, ltps.torch
 
 model = torch.nn.Embedding.from_pretrained(torch.zeros(60, 1), freeze=False, sparse=True)
 
@@ -151,6 +152,8 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=8, maximiz
         model(ids).sum().backward()
         if index == 0 and ids.item() in (25, 26):
             ctypes.PyDLL(None).usleep(800_000)  # Holds the GIL.
+            while not pathlib.Path(__file__).with_name("continue").exists():
+                ctypes.PyDLL(None).usleep(200_000)
         trainer.step()
 """
 
@@ -158,10 +161,13 @@ with ltps.torch.Trainer(model, torch.optim.SGD(model.parameters(), lr=8, maximiz
 @pytest.mark.parametrize("has_relay", [False, True])
 def test_batches_that_hold_the_gil_or_load_slowly_are_trained_on_real_processes(jobs, has_relay):
     settings = {"cluster.worker_count": 8, "cluster.failure_timeout_s": 30}
-    settings["transport.host_relay"] = has_relay
-    job = jobs.run_job(jobs.write_job(EXPENSIVE_SCRIPT, settings))
+    settings |= {"transport.host_relay": has_relay, "checkpoint.interval_s": 3600}
+    job = jobs.start_job(jobs.write_job(EXPENSIVE_SCRIPT, settings))
+    # The step timer follows from the first steps' durations, so no fixed delay is sure to pass it.
+    job.wait_for_event("step_delayed", lambda item: item["step"] >= 25, cause="computing_workers")
+    continue_script(jobs)
+    job.wait_for_exit()
     assert job.load_model()["weight"].ravel().tolist() == [8] * 60
-    assert job.read_events("step_delayed", cause="computing_workers")
 
 
 @pytest.mark.parametrize("topology", TOPOLOGIES)
