@@ -4,6 +4,7 @@ from ltps.simulation import Fault, WorkloadOptions
 from tests.known_issues.support import mark_known_issue
 from tests.simulation.test_reader_waits import create_simulation, run_to_end
 from tests.support.scripts import continue_script, wait_for_exit, wait_for_script, write_job
+from tests.training.settings import ROLLBACKS
 
 RESTARTED_SCRIPT = """
 model = UseCounts(100)
@@ -13,6 +14,7 @@ with Trainer(model, SGD(model.parameters(), lr=3.0)) as trainer:
         time.sleep(0.03)
         if index == 10:
             wait_for_fault()
+            time.sleep(3 * (trainer.worker_index == 2))
 """
 
 
@@ -31,7 +33,7 @@ def test_rollback_skips_the_batch_whose_worker_was_killed():
 @mark_known_issue("the restarted scripts are lost with their relay", strict=False)
 def test_restart_of_all_scripts_of_a_relay_costs_one_rollback(jobs):
     settings = {"cluster.worker_count": 3, "cluster.shard_count": 2, "transport.host_relay": True}
-    job = jobs.start_job(write_job(jobs, RESTARTED_SCRIPT, settings))
+    job = jobs.start_job(write_job(jobs, RESTARTED_SCRIPT, settings | ROLLBACKS))
     wait_for_script(jobs, job)
     job.signal_node("server:0")
     continue_script(jobs)
