@@ -11,7 +11,6 @@ from ltps.exchange.wire.payloads import FIRST_TILE, PRIVATE, SHARED
 from ltps.tensors.model import GroupSpec
 from tests.exchange.scripted_server import DEADLINE_S, ROW_COUNT, ScriptedServer
 from tests.exchange.support import TABLE_SEGMENT
-from tests.support.jobs import run_ltps
 from tests.training.settings import EXACT_MODE
 
 DEFAULT_DEFINITIONS = """
@@ -39,7 +38,7 @@ def get_delay(partition, step):
     return 0.5 * (step % 4 == 2 and partition == step // 4)
 """
 LOOP = """
-import ltps.torch
+import pathlib, ltps.torch
 
 torch.manual_seed(0)
 model = build_model()
@@ -48,6 +47,8 @@ with ltps.torch.Trainer(model, optimizer) as trainer:
     for partition, step in trainer.iterate_batches(lambda *indices: indices):
         set_options(optimizer.param_groups[0], step)
         time.sleep(get_delay(partition, step))
+        while pathlib.Path(__file__).with_name(f"hold-{partition}-{step}").exists():
+            time.sleep(0.02)
         trainer.minimize_loss(compute_loss(model, partition, step), get_max_norm(step))
         if step == STEP_COUNT - 1:
             break
@@ -124,9 +125,11 @@ def test_step_waits_for_the_only_writer_of_a_row_despite_a_deadline(jobs, name):
     if name == "momentum_from_step_5":  # Load must not make a worker late in the earlier steps.
         definitions = definitions.replace("0.5 *", "3 *")
         settings |= {"sync.step_deadline_ms": 3000, "sync.staleness_bound": 2}
+    (marker := jobs.directory / "hold-2-10").touch()
     job = start_job(jobs, definitions, settings)
+    job.wait_for_event("step_delayed", lambda event: "worker:2" in event["absent_senders"], step=10)
+    marker.unlink()
     assert_equals_pytorch(job, definitions)
-    assert job.read_events("step_delayed", step=10, absent_senders=["worker:2"])
 
 
 RELAY_DEFINITIONS = {
@@ -184,9 +187,12 @@ def test_moved_shard_keeps_its_part_of_the_norm(jobs):
     ]
     settings = EXACT_MODE | {"cluster.worker_count": 2, "cluster.server_count": 3}
     settings |= {"cluster.failure_timeout_s": 5, "transport.reroute": False}
+    (marker := jobs.directory / "hold-0-2").touch()
     job = start_job(jobs, CLIPPED_DEFINITIONS, settings, faults)
     job.wait_for_step(1)
-    run_ltps("drain", job.output_directory, "server:0", expected_exit_code=None)
+    jobs.start_command(["drain", job.output_directory, "server:0"])
+    job.wait_for_event("drain_started")
+    marker.unlink()
     assert_equals_pytorch(job, CLIPPED_DEFINITIONS, worker_count=2)
     assert job.read_events("shard_activated")
 
@@ -236,7 +242,7 @@ def test_split_step_with_an_infinite_weight_gradient_applies_no_row(jobs):
     """
     job = start_job(jobs, definitions, {"cluster.worker_count": 1})
     job.wait_for_exit()
-    assert job.read_events("step_closed", step=7)[0]["dense_stage_ms"] is not None
+    assert sum(event["split_step_count"] for event in job.read_events("overlap_measured")) == 15
     is_trained = job.load_model()["0.weight"].reshape(16, -1).any(axis=1)
     assert is_trained.tolist() == [step != 8 for step in range(16)]
 
