@@ -21,6 +21,7 @@ from unittest import mock
 from ltps.analysis.verification import Verifier
 from ltps.link import endpoint
 from ltps.link.interfaces import Role
+from ltps.link.simulated import SimulatedEndpoint
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import (
     Fault,
@@ -57,29 +58,33 @@ class Meter:
         self._profile_roles = profile_roles
         self._coordinator_speed = coordinator_speed
         self._role = ""
+        self._start_time = self._send_delay_s = 0.0
         self._bursts: list[tuple[Any, ...]] = []
 
     @contextlib.contextmanager
     def instrument_processes(self) -> Iterator[None]:
         run_iteration, send_burst = SimulatedProcess._run_iteration, SimulatedNetwork.send_burst
         encode_message, send_payload = endpoint.encode_message, endpoint.Endpoint.send_payload
+        take_datagrams = SimulatedEndpoint.take_datagrams
 
         def time_iteration(process: SimulatedProcess, now: float) -> None:
             role = self._role = process._socket.owner.role
-            start_time = time.thread_time()
-            is_profiled = role in self._profile_roles
+            is_profiled, self._start_time = role in self._profile_roles, time.thread_time()
             with self._profiles[role] if is_profiled else contextlib.nullcontext():
                 run_iteration(process, now)
-            cpu_s = time.thread_time() - start_time
+            cpu_s, busy_s = time.thread_time() - self._start_time, self._measure_busy_time()
             self.cpu_s[role][process] += cpu_s
             self.longest_s[role] = max(self.longest_s[role], cpu_s)
-            busy_s = cpu_s / (self._coordinator_speed if role == "coordinator" else 1)
-            busy_s /= PROFILER_SLOWDOWN if is_profiled else 1
             process._resume_time = process._scheduler.now + busy_s
             for arguments in self._bursts:
-                process._scheduler.call_later(busy_s, send_burst, *arguments)
+                process._scheduler.call_later(self._send_delay_s, send_burst, *arguments)
                 self._count("datagrams", sum(map(len, arguments[2][2])), len(arguments[2][2]))
             self._bursts.clear()
+
+        def take_later(link: SimulatedEndpoint, now: float) -> Any:
+            """With `now`, congestion control would take the node's CPU time for a queue."""
+            self._send_delay_s = self._measure_busy_time()
+            return take_datagrams(link, now + self._send_delay_s)
 
         def count_message(message: Any, *arguments: Any) -> bytes:
             data = encode_message(message, *arguments)
@@ -93,6 +98,7 @@ class Meter:
         replacements: list[tuple[Any, str, Callable[..., Any]]] = [
             (SimulatedProcess, "_run_iteration", time_iteration),
             (SimulatedNetwork, "send_burst", lambda *arguments: self._bursts.append(arguments)),
+            (SimulatedEndpoint, "take_datagrams", take_later),
             (endpoint, "encode_message", count_message),
             (endpoint.Endpoint, "send_payload", count_payload),
             (Cluster, "_add_slots", _add_slots),
@@ -105,6 +111,12 @@ class Meter:
             for replacement in replacements:
                 stack.enter_context(mock.patch.object(*replacement))
             yield
+
+    def _measure_busy_time(self) -> float:
+        """Return the simulated duration of the running iteration so far."""
+        speed = self._coordinator_speed if self._role == "coordinator" else 1
+        slowdown = PROFILER_SLOWDOWN if self._role in self._profile_roles else 1
+        return (time.thread_time() - self._start_time) / speed / slowdown
 
     def _count(self, kind: str, size: int, count: int = 1) -> None:
         self.counts[self._role, kind] += count
