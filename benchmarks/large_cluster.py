@@ -257,7 +257,7 @@ def measure_phases(arguments: argparse.Namespace, meter: Meter) -> None:
             measure_phase(name, 1, "shard_released")
         elif name == "link":
             simulation.faults.inject_fault(Fault("partition", "site:a", math.inf, peer="site:b"))
-            measure_phase(name, 6)
+            measure_phase(name, 16)  # This outlasts the failure timeouts.
         else:
             host = select_hosts("server:1" if name == "server" else "worker:0")[0]
             simulation.faults.inject_fault(Fault("kill", f"host:{host.index}", math.inf))
