@@ -262,3 +262,28 @@ def test_wait_counts_until_a_new_leader_decides_on_it():
     faults = [Fault("kill", "worker:0", 3, 0.2), Fault("kill", "coordinator", 2.1, 0.1)]
     result = run_to_end(create_simulation(faults))
     assert max(item["inherited_ms"] for item in result.get_records("readers_awaited")) > 2000
+
+
+def test_prefetching_in_an_interrupted_step_leaves_no_partition_unread_after_the_rollback():
+    script_times = {("host-0", 40): 5.0}
+
+    def get_script_time(host, local_index, step):
+        return script_times.pop((host, step), 0.03)
+
+    settings = {"data.scope": "global", "checkpoint.rewind": False, "checkpoint.interval_s": 60}
+    workload = WorkloadOptions(get_script_time=get_script_time)
+    simulation = create_simulation([], settings, workload=workload, hosts_per_site=3)
+    assert simulation.scheduler.run_until(lambda: not script_times, 10)
+    worker = simulation.cluster.select_slots("worker:0")[0].process.node
+    simulation.faults.inject_fault(Fault("kill", "worker:2", 5.2))
+    simulation.faults.inject_fault(Fault("kill", "server:0"))
+    control = worker.control
+    assert simulation.scheduler.run_until(
+        lambda: control.reader_orders.generation == control.script_generation == 2, 4
+    )
+    assert worker.is_step_interrupted() and control.reader_orders.substitutions == {2: 0}
+    for step in range(41, 44):  # As the Trainer does within step 40.
+        worker.get_partition(step)
+    steps = run_to_end(simulation).get_records("worker_step", generation=2, partition=2)
+    gaps = [second["step"] - first["step"] for first, second in itertools.pairwise(steps)]
+    assert max(gaps) <= 3

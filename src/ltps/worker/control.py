@@ -204,10 +204,12 @@ class WorkerControl(ScriptSession):
     def is_initial_worker(self) -> bool:
         return bool(self.assignment and self._network.peer_id in self.assignment.initial_workers)
 
-    def get_partition(self, step: int) -> int:
-        if self._rotation is None:
+    def get_partition(self, script_generation: int, step: int) -> int:
+        """An interrupted step makes no choice, which would keep a worker from rejoining."""
+        if (rotation := self._rotation) is None or self.identity is None:
             raise RuntimeError("a partition was requested before the first assignment")
-        return self._rotation.get_partition(step)
+        is_current = script_generation == self.script_generation
+        return rotation.get_partition(step) if is_current else self.identity.index
 
     def record_step_start(self, step: int) -> None:
         if self._rotation:

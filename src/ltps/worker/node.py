@@ -347,7 +347,7 @@ class WorkerNode:
 
     def get_partition(self, step: int) -> int:
         """Return the partition to read for `step`; a membership change does not alter an answer."""
-        return self.control.get_partition(step)
+        return self.control.get_partition(self._caller_generation, step)
 
     def prefetch_rows(self, step: int, ids_by_table: dict[str, Ids]) -> dict[str, RowLookup]:
         return self._steps.request_rows(step, ids_by_table) if self._get_caller_data_plane() else {}
