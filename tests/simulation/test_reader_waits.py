@@ -287,3 +287,20 @@ def test_prefetching_in_an_interrupted_step_leaves_no_partition_unread_after_the
     steps = run_to_end(simulation).get_records("worker_step", generation=2, partition=2)
     gaps = [second["step"] - first["step"] for first, second in itertools.pairwise(steps)]
     assert max(gaps) <= 3
+
+
+def test_hop_of_a_later_placement_reports_no_earlier_step_of_a_lost_worker_as_skipped():
+    faults = [
+        Fault("drain", "server:0", delay_s=0.5),
+        Fault("kill", "worker:2", 0.3, 0.02, "placement_changed"),
+    ]
+    settings = {"data.scope": "global", "cluster.server_count": 3, "transport.host_relay": False}
+    result = run_to_end(create_simulation(faults, settings, hosts_per_site=3))
+    change, events = (
+        result.get_records("placement_changed")[0],
+        result.get_records("worker_dropped"),
+    )
+    pushes = result.get_records("worker_step", generation=1, partition=2)
+    whole_step = max(item["step"] for item in pushes if item["time"] < change["time"]) - 1
+    assert whole_step > 5 and change["first_step"] in {item["stop_step"] for item in events}
+    assert min(item["first_step"] for item in events) >= whole_step

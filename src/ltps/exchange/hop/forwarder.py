@@ -224,7 +224,8 @@ class Forwarder(Hop):
             lacking_step = math.inf
         elif member.first_step is not None or member.min_step is None:  # Else its move has failed.
             worker = member.index, member.peer_id.hex()
-            steps = int(lacking_step), int(min(self._open_step, due_stop_step))
+            logged_step = max(lacking_step, context.first_step)  # Earlier routings log their own.
+            steps = int(logged_step), int(min(self._open_step, due_stop_step))
             context.events.emit(
                 WorkerDropped(context.generation, self._log.shards[0], *worker, *steps)
             )
