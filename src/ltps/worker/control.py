@@ -204,7 +204,7 @@ class WorkerControl(ScriptSession):
     def is_initial_worker(self) -> bool:
         return bool(self.assignment and self._network.peer_id in self.assignment.initial_workers)
 
-    def get_partition(self, script_generation: int, step: int) -> int:
+    def get_partition(self, script_generation: int | None, step: int) -> int:
         """An interrupted step makes no choice, which would keep a worker from rejoining."""
         if (rotation := self._rotation) is None or self.identity is None:
             raise RuntimeError("a partition was requested before the first assignment")
