@@ -37,8 +37,6 @@ _SATURATION_S, _SATURATED_BULK_SHARE = 0.5, 0.15
 _BUSY_BUDGET_SHARE = 0.25
 _CONTROL_WINDOW_SIZE = 8192
 """Control messages of one chunk bypass the pacer, and may exceed the window by this much."""
-_MAX_SCANNED_COUNT = 256
-"""With more active connections, as in a coordinator's broadcast, one scan serves many quanta."""
 
 
 @jitable
@@ -351,20 +349,6 @@ def _select_lane(core: Core, now: float) -> tuple[int, int, float]:
 
 
 @jitable
-def _send_round(core: Core, selected: int, lane: int, now: float) -> None:
-    """Send a quantum on `selected`, and on each other connection that is due with its rank."""
-    selected_rank, _ = _plan_lane(core, view_connection(selected), lane, now)
-    _send_quantum(core, view_connection(selected), lane, now)
-    address = core.first_active
-    while address and _has_room(core):
-        connection = view_connection(address)
-        rank, send_time = _plan_lane(core, connection, lane, now)
-        if address != selected and rank == selected_rank and send_time <= now:
-            _send_quantum(core, connection, lane, now)
-        address = connection.next_active
-
-
-@jitable
 def deactivate_connection(core: Core, previous: int, connection: Connection) -> None:
     connection.is_active = False
     if previous:
@@ -387,7 +371,7 @@ def _has_work(connection: Connection) -> bool:
 
 @jitable
 def _add_due_datagrams(core: Core, now: float) -> float:
-    core.output_count = core.output_size = previous = active_count = 0
+    core.output_count = core.output_size = previous = 0
     address = core.first_active
     while address and _has_room(core):
         connection = view_connection(address)
@@ -409,7 +393,7 @@ def _add_due_datagrams(core: Core, now: float) -> float:
                 connection.last_calibration_time = now
                 _send_probes(core, connection, 1, 0, now)
         if _has_work(connection):
-            previous, active_count = address, active_count + 1
+            previous = address
         else:
             deactivate_connection(core, previous, connection)
         address = connection.next_active
@@ -417,10 +401,7 @@ def _add_due_datagrams(core: Core, now: float) -> float:
         address, lane, timer = _select_lane(core, now)
         if not address:
             return timer
-        if active_count > _MAX_SCANNED_COUNT:
-            _send_round(core, address, lane, now)
-        else:
-            _send_quantum(core, view_connection(address), lane, now)
+        _send_quantum(core, view_connection(address), lane, now)
     return now
 
 
