@@ -269,7 +269,80 @@ A review of the changes to tests and checkers since `df95a4f` found these weaken
 Not covered: promise 3 at full size or with idle cores; optimizers other than SGD, Adagrad and Adam; exact values with
 the default encodings; duplicates, reordering and rate limits; standby coordinators; destroyed hosts.
 
+## Rewinds, spares and homes
+
+A second checker, written apart from the product and from `tests/promises`, ran real jobs of 300 steps with 6 or 9 workers, 3 or 6 servers and up to 6 spares.
+Hosts were network namespaces in three sites, with 3-15% loss by nftables, duplicates and reordering. Each job had 3 cores, so most steps overran a deadline of 100 or 150 ms, and closed early.
+
+Each cell of a dense parameter and of five tables (fixed and dynamic, SGD and Adagrad) gets one gradient from one batch. Its value shows how often, by which generation's script and in which step
+it was applied. Two tables have rows that one site uses and then another, so that they change their home. Scripts record every value that they read, and the evaluation script every checkpoint.
+The logs supply only each generation's first step and successors, and the saved steps.
+
+| Promise | Check |
+|---|---|
+| 1. At most once, within the staleness bound, also across rewinds, row moves and handovers | Each cell of the export decodes as one update of weight 1, at most `staleness_bound` steps late |
+| 1. Nothing expires | Only whole batches of a stateless job are missing, and only within 2 s of a kill, pause or cut |
+| 2. Versions increase; reads are current, and of one generation | A process's versions increase. Step t reads each table cell that the export got before t, to 1e-6, and no cell that it lacks; dense cells within 25%, for the estimates. Differences in steps that a rewind has repeated are [counted](#promises-that-were-reworded) |
+| 3. Deadline | Only two runs had the CPU time for it. One at 10% loss without faults missed none of 600 ms; the other found the wait for a spare |
+| 4. A checkpoint has exactly the earlier batches; no saved step is lost | Its cells equal the export's of the batches before its step. No generation begins below a step that was saved before it |
+| 4. Optimizer state survives | An Adagrad column shows one update per row and step. The optimizer on the workers takes its learning rate from a counter in its state |
+| 5. Loss limit | No step lacks the whole batch of more than `loss_limit` of a site's workers. Parts of messages are left to `ltps verify` |
+| 6. Same model | Not checked; see the [quality suite](../docs/quality.md). Clipping halves each gradient, and must leave each weight at 1 |
+| 7. Same data | A sequential job lacks no batch, and its counter, random numbers and means are those of a run without failures. The report's skipped batches equal the absent ones, by partition. Whether a partition has a reader is left to `ltps verify` |
+| Recovery needs no operator | Each job ends with its model, and with the exit code that `docs/recovery.md` gives |
+
+The faults were kills and pauses of every role, of several workers and of hosts; drains of servers and workers; slow workers; cuts of a host, a site, a site link and the coordinator's port;
+bursts; empty and old disks; stops and crashes of the whole job; and leader changes with etcd. About half overlapped another, such as a kill during a rewind, a move or a drain.
+Scripts used functions and loaders, `step`, `minimize_loss` with and without the split pass, clipping, means, and an optimizer on the workers.
+
+Two planted bugs were found: a rewind that drops one late gradient of a shard, and a worker that resends the previous step's gradient. `ltps verify` reported no violation for either.
+
+| Commits | Runs | Faults | Rewinds | Rollbacks | Worker moves | Cells applied | Cells read | Checkpoints |
+|---|---|---|---|---|---|---|---|---|
+| `0c0c837f` to `2e134248` | 59 | 847 | 395 | 126 | 31 | 2,975,492 | 41,282,325 | 908 |
+
+No gradient was lost or applied twice, and no checkpoint was wrong. Two jobs exited with 1, as documented, since a worker was killed after the last step.
+
+| Observed | Cause | State |
+|---|---|---|
+| After a rollback, nobody read an absent worker's partition for 15 steps | The step that the rollback had interrupted still prefetched, and chose that partition for a step 31 ahead in the new generation. Its worker could rejoin only after that step | Fixed |
+| The report counted 43 skipped batches of a partition that lacked 16 | The hop of a pending placement logged that it lacked all of a lost worker's steps since the generation began | Fixed |
+| Four steps lacked the only worker of a site, and `ltps verify` failed the run | A spare had replaced another site's worker, and counts for that site until the next generation; the checker now does so too. `ltps verify` expected a worker for each silent aggregator | Fixed |
+| A site had no worker | Other sites' spares had started first, and taken its indexes | Known issue |
+| A trained job had not ended after 160 s | Both servers with a part's replicas were killed just after the final checkpoint, and were not restarted. The same command then wrote the right model | Known issue |
+
+With an optimizer on the workers, most lost workers cost a rollback, since the survivors had passed the last record.
+
 ## Promises that were reworded
 
 `docs/guarantees.md` was compared with that of 0.4.0 (`db24485`). Two promises had been relaxed by their wording, and a new feature breaks a third.
-Their wording is restored, and `tests/known_issues/test_broken_promises.py` shows each breach in the simulator, beside a case that passes.
+The wording is restored, and `tests/known_issues/test_broken_promises.py` shows each breach in the simulator, beside a case that passes.
+
+**Promise 2** says that a step reads nothing from another generation. Every resent gradient has, so the table counts those whose reads differ from the history that the model kept.
+`tests/promises` and the simulator's oracle compare such a read only with the generation in which it was made, so they cannot see this.
+
+| Settings | Rewinds | With a differing read | Resent batches | With a differing read | Differing cells, per cell that the previous step had updated |
+|---|---|---|---|---|---|
+| Exact mode | 42 | 0 | 545 | 0 | |
+| Defaults, and no step omits a worker: sites of 2, or relays of 3 | 66 | 0 | 1,706 | 0 | |
+| Defaults, 9 workers without relays in one site, 1% stragglers | 16 | 10 | 603 | 130 | Median 7%, at most 16% |
+| A deadline of 150 ms or more | 78 | 2 | 1,780 | 17 | Median 13%, at most 18% |
+| A deadline of 100 ms, a loss limit of 0.34 or 0.5, 10-15% loss | 193 | 110 | 4,298 | 1,646 | Median 8%, at most 84% |
+
+A differing read lacked a gradient that was late only before the rewind, or had one that was late only after it. Nine had a lost worker's batch that the model then dropped.
+None lacked a gradient older than the staleness bound. Sites of 512-worker jobs omit workers routinely, so most of their rewinds should differ; that was not measured.
+Removing the breach needs a rewind that repeats each close exactly, or that starts only after the last early close, which such a job would rarely have. Neither was built.
+
+**Promise 5** counted a silent sender by its recent messages, and now counts it only by its share of the workers. In the simulator, one of 8 workers was 1.5 times slower, for 60 steps:
+
+| Its table rows, and each other worker's | Steps that applied a late gradient in 0.4.0 | Now | Share of the site's rows in one such gradient |
+|---|---|---|---|
+| 256, 256 | 6 | 6 | 12.5% |
+| 256, 128 | 0 | 6 | 22% |
+| 256, 1 | 0 | 6 | 97% |
+
+The logs say 12.5% each time. The lateness budget still limits how often this happens, and the rows join a later step. The old rule was dropped [for a reason](bucket-close-rule.md), and was not rebuilt for buckets.
+
+**Promise 3.** A worker of a sequential job was 150 ms slower, well within a deadline of 1,000 ms. Each of two moves to spares, whose loaders take 1.5 s to start, caused a step of 2.1 s.
+
+The other changes weaken no promise. The step that waits for every worker is now the one before a placement change instead of the one after it, and the error of `"compact"`, which is outside promise 6, is per hop.
