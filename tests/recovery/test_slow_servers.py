@@ -171,3 +171,12 @@ def test_server_at_half_speed_sheds_slots_only_while_that_shortens_the_steps(slo
     speeds.clear()
     assert_detections(simulation, [])
     assert len(shares) == 4 - bool(slot_cost_s) and shares[-1] == 0.5
+
+
+def test_payloads_for_a_lost_relay_do_not_make_its_server_slow():
+    settings = {"job.step_count": 130, "cluster.worker_count": 6, "transport.host_relay": True}
+    faults = [Fault("pause", "server:1", 0.1, 0.3), Fault("kill", "relay:2", 0.1, 0.08)]
+    result = Simulation(Scenario(0, create_config(settings), faults=faults)).run()
+    assert result.violations == []
+    assert "relay:2" in [record["peer"] for record in result.get_records("peer_unresponsive")]
+    assert result.get_records("slow_server_detected") == []

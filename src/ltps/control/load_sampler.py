@@ -35,8 +35,9 @@ class LoadSampler:
                 sorted(peer.index for peer in backlogged if peer.site == self._site)
             )
             return
-        clients = (workers.get(key) for key in peer_ids if key not in servers)
-        client_count = sum(peer is None or peer.site == self._site for peer in clients)
+        # The payloads for the relay of an earlier generation stay unacknowledged.
+        local_workers = (peer for peer in workers.values() if peer.site == self._site)
+        client_count = len(peer_ids & {peer.relay_id or peer.peer_id for peer in local_workers})
         self._client_count = max(self._client_count, client_count)
         report.client_backlog += client_count / self._client_count
         report.duration_s += now - previous[0]
