@@ -13,6 +13,7 @@ from torch import nn, optim
 
 import ltps
 from ltps.torch.restore import step_recorder
+from ltps.worker.client import get_current_client
 
 PATH = Path(__file__)
 SAMPLE_COUNT = 12
@@ -80,9 +81,21 @@ def generate_global_batch(step):
     return torch.randint(50, (SAMPLE_COUNT, 3), generator=torch.Generator().manual_seed(step))
 
 
+def has_delivered_records():
+    client = get_current_client()
+    records, network = client._node.control.records, client._node.context.network
+    return client._run_operation(
+        lambda set_result, _: set_result(
+            not (records._unsent_count or network.has_undelivered_messages())
+        )
+    )
+
+
 def wait_at_step(case, trainer):
     step, directory = trainer.step_index, Path(case.directory)
     if step in case.pause_steps and not trainer.is_skipping:
+        while case.has_records and not has_delivered_records():  # A kill follows the marker.
+            time.sleep(0.02)
         (directory / f"{step}-{trainer.worker_index}").touch()
         while not (directory / f"continue-{step}").exists():
             time.sleep(0.02)
