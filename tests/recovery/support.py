@@ -11,7 +11,7 @@ from pathlib import Path
 from ltps.exchange.assignment import ExitCode
 from ltps.logs.event_log import Record
 from tests.recovery import workload
-from tests.support.jobs import Job, JobRunner, Settings, run_ltps
+from tests.support.jobs import Job, JobRunner, Settings, run_ltps, wait_until
 
 WORKER_COUNT = SHARD_COUNT = 3
 SITES = ["a", "b", "c"]
@@ -131,6 +131,24 @@ def wait_for_placement(job: Job, shard_servers: set[int], since: float) -> Recor
     )
     wait_for_next_event(job, "checkpoint_saved", changed["time"])
     return changed
+
+
+def start_holdable_job(jobs: JobRunner, settings: Settings | None = None) -> Job:
+    environment = {"HOLD_DIRECTORY": str(jobs.directory)}
+    return jobs.start_job(write_job(jobs, settings), environment=environment)
+
+
+@contextlib.contextmanager
+def hold_worker(jobs: JobRunner, job: Job, index: int) -> Iterator[None]:
+    """Keep a worker between two batches, since the loss of a partly sent one starts a generation.
+
+    `job` is from `start_holdable_job`. A successor declares the model only after the block.
+    """
+    (path := jobs.directory / f"hold-{index}").touch()
+    step = int(wait_until(path.read_text))
+    job.wait_for_event("step_closed", hop="aggregator", site=SITES[index], step=step - 1)
+    yield
+    path.unlink()
 
 
 @contextlib.contextmanager

@@ -9,8 +9,10 @@ from tests.recovery.support import (
     EXACT,
     assert_no_saved_step_lost,
     assert_states_match_reference,
+    hold_worker,
     isolate,
     set_faults,
+    start_holdable_job,
     stop_job,
     wait_for_generation,
     wait_for_next_checkpoint,
@@ -69,10 +71,11 @@ def test_shard_leaves_a_partitioned_server_and_returns(jobs, source, destination
 
 
 def test_worker_without_a_path_to_its_server_stays_out_until_the_path_returns(jobs):
-    job = jobs.start_job(write_job(jobs, NO_DETOURS))
+    job = start_holdable_job(jobs, NO_DETOURS)
     wait_for_next_checkpoint(job)
-    set_faults(jobs, job, [{"source": "worker:1", "destination": "server:1", "drop": 1.0}])
-    lost = job.wait_for_event("node_lost")
+    with hold_worker(jobs, job, 1):
+        set_faults(jobs, job, [{"source": "worker:1", "destination": "server:1", "drop": 1.0}])
+        lost = job.wait_for_event("node_lost")
     wait_for_next_event(job, "checkpoint_saved", time.time() + 15)
     set_faults(jobs, job, [])
     wait_for_next_event(job, "worker_step", node="worker:1")

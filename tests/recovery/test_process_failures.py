@@ -1,5 +1,6 @@
 """Killed and paused processes of a running job."""
 
+import contextlib
 import os
 import signal
 import time
@@ -12,8 +13,10 @@ from tests.recovery.support import (
     ROLLBACKS,
     assert_no_saved_step_lost,
     assert_states_match_reference,
+    hold_worker,
     isolate,
     set_faults,
+    start_holdable_job,
     stop_job,
     wait_for_generation,
     wait_for_next_checkpoint,
@@ -51,11 +54,12 @@ def test_sigterm_saves_every_step_that_preceded_it(jobs):
 
 
 def test_killed_and_paused_workers_rejoin_without_a_rollback(jobs):
-    job = jobs.start_job(write_job(jobs))
+    job = start_holdable_job(jobs)
     job.wait_for_step(10)
     for signal_number in (signal.SIGKILL, signal.SIGSTOP):
         start, process = time.time(), job.get_process("worker:1")
-        os.kill(process["pid"], signal_number)
+        with hold_worker(jobs, job, 1):
+            os.kill(process["pid"], signal_number)
         wait_for_next_event(job, "node_lost", start, name="worker:1")
         wait_for_next_checkpoint(job)
         if signal_number == signal.SIGSTOP:
@@ -148,10 +152,13 @@ def test_server_loss_before_the_first_checkpoint_restarts_from_initial_values(jo
 
 
 def test_unread_partition_stops_the_job_with_its_name(jobs):
-    job = jobs.start_job(write_job(jobs, {"data.scope": "site", "data.max_partition_absence_s": 2}))
+    job = start_holdable_job(jobs, {"data.scope": "site", "data.max_partition_absence_s": 2})
     job.wait_for_step(10)
-    set_faults(jobs, job, isolate("worker:2"))
-    ended = job.wait_for_event("job_ended")
+    pid = job.get_process("worker:2")["pid"]
+    with hold_worker(jobs, job, 2):
+        with contextlib.suppress(ProcessLookupError):  # After 2 s, it is restarted as hung.
+            os.kill(pid, signal.SIGKILL)
+        ended = job.wait_for_event("job_ended")
     job.wait_for_exit(ExitCode.STALLED)
     assert "partition 2 (worker:2)" in ended["reason"]
     assert ended["saved_step"] == len(job.read_events("step_closed", hop="shard", shard=0)) > 10

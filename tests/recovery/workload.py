@@ -8,6 +8,7 @@ import functools
 import os
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 
@@ -90,9 +91,20 @@ def compute_reference_checksums(
     }
 
 
+def wait_while_held(worker_index: int, step: int | None = None) -> None:
+    """The counterpart of `support.hold_worker`. A new process waits before it has a step."""
+    if directory := os.environ.get("HOLD_DIRECTORY"):
+        path = Path(directory, f"hold-{worker_index}")
+        if step is not None and path.exists():
+            path.write_text(str(step))
+        while path.exists():
+            time.sleep(0.02)
+
+
 def main() -> None:
     client = get_current_client()
-    client.wait_for_identity()
+    worker_index = client.wait_for_identity().index
+    wait_while_held(worker_index)
     client.declare_model(MODEL, INITIAL_VALUES, client.config.data.scope)
     while True:
         while start := client.begin_step():
@@ -103,6 +115,7 @@ def main() -> None:
             table_gradient = compute_gradient(partition, step, client.pull_rows("table", rows))
             dense_gradient = compute_gradient(partition, step, start.dense)
             time.sleep(float(os.environ.get("COMPUTE_TIME_S", 0.02)))
+            wait_while_held(worker_index, step)
             gradient = Gradient(DENSE_ROWS, dense_gradient, {"table": (rows, table_gradient)})
             client.push_gradient(gradient, [ADAM, ADAGRAD])
             encode_state = functools.partial(WorkerState, step + 1, b"", b"")
