@@ -34,3 +34,8 @@ and ends 2 T before the stall timeout; a script with 7 s of start-up then made t
 The first guess, that only one eviction per step restarts the stall timeout, was half of it: the timeout expired even before the second eviction.
 In a sequential job, each script's exit and each ready successor now count as progress during a restart, at most twice per worker until the next step.
 Such a job can therefore take longer to exit with 5. Test: tests/recovery/test_hung_restart.py.
+
+**A slow survivor.** The first test failed again under load, with four generations. The first guess was a heartbeat that fell into the short wait for the generation's first parameters, so a script
+counts as waiting only after two heartbeats. With one worker paused for 2 s during the rollback, or sleeping through it, both runs still had four generations.
+The first script's exit had made training wait for readers. The slower worker then waited for its first step, so its script never learned of the rollback.
+That wait no longer holds a sequential script of an earlier generation, and both runs have three generations. Test: `test_slow_script_learns_of_a_rollback_although_a_faster_one_has_exited` in tests/simulation/test_sequential_steps.py.
