@@ -58,7 +58,7 @@ The median worker spent 392 in its script, 20 in ltps and 1,430 waiting. A relay
 ## What stands in the way
 
 - **The spares were used up at once.** Five hosts moved in steps 10 to 12, with scripts of 502-615, and none afterwards, although three hosts took about 860 for the rest of the run.
-  Why those stayed is not established: a site has only two or three spare hosts, and a former slow host is no candidate.
+  Two of those were [the moves' targets](full-size-deadline.md#changes-before-these-runs).
 - **A spare server was often the last aggregator.** It gets 1.4 times the slots that any server has without spares, and about three standby copies, whatever its speed; two had 32% and 47% steal.
   Aggregation is on the critical path, unlike an owner's work on private rows. Capping the share is untried.
 - **Slow servers are found too late.** The detector needs ten windows of at least a step, so the first finding came after 32 s, and its handover had not ended 33 s later.

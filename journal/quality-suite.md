@@ -119,3 +119,111 @@ Rows get no estimate, so `routes` has no margin left at the loss limit. At 6%, `
 - The first `large_eta` had one tail of 30,000 rows of width 6, and passed with +0.35%. That did not show cold rows to be safe:
   the present one, ten independent copies of `skewed_eta`, has as few hot rows and failed. Delay costs most while a table still
   converges. `skewed_eta:sparse_adam` lost 2.2% in 800 steps, and 0.04% in 2,000 steps at the rate tuned for those.
+
+## Results of release 0.4
+
+The table is for commit `d7eb460` and the encodings of `--set transport.encoding=compact`. **There, 132 of 135 cases pass, and three fail.**
+The run took 42 minutes on 32 cores, and lacks `few_shifts`, `regions`, `segments`, `unfrozen_boilers` and `dense_boilers:adam`.
+
+**With the default, fp32, half of the 144 cases have been run at commit `3f7ae2d`** (parts 0 to 2 of 6), 19 of them with late workers or 96 workers. All 72 pass.
+The largest excess is +1.1%, for `lots:sgd` at `late-random`; the others are between -0.1% and +0.3%. Of the other 72 cases, one of three seeds ran at `24e0463` (part 3), with -0.6% to +0.9%.
+The whole suite takes about 20 core-hours.
+
+The failing workloads of `"compact"`, `assays:rmsprop` and `kilns:sparse_adam`, vary too much for three seeds to resolve 2%. Over 37 seeds at `loss-10`, their
+mean excess is -3.3% and +0.3%, and one seed's has a standard deviation of 22 and 4 points. PyTorch [varies by 11 and 3 points](number-formats-seeds.md#workloads-that-any-rounding-moves)
+if its gradient is rounded to bf16. With `transport.encoding = "fp32"`, both are within 0.2%.
+
+`temperatures:adam` has little margin with late workers: the mean of 8 seeds was +1.3%. A `late-` case can also fail because too few sleeps made a gradient late.
+
+|Workload|PyTorch's metric|Excess at `loss-10`|Its worst slice|Other conditions|
+|-|-|-|-|-|
+|`mlp:sgd`|0.1901|+0.5%|||
+|`mlp:momentum`|0.1075|+0.3%||`bursts` +0.3%, `late-random` +0.2%, `no-loss` +0.3%|
+|`mlp:rmsprop`|0.1205|-0.7%|||
+|`mlp:adagrad`|0.1223|+0.3%|||
+|`precise_mlp:adam`|0.005106|0.0%|||
+|`warm_precise_mlp:adam`|0.005088|0.0%|||
+|`unscaled_mlp:adam`|0.1019|0.0%|||
+|`unscaled_linear:adam`|0.02009|0.0%||`no-loss` 0.0%|
+|`mixed_units:adam`|0.1018|-0.2%|||
+|`extreme_units:adam`|0.3783|+1.2%|||
+|`mixed_units_mlp:rmsprop`|0.1035|+0.1%||`no-relays` 0.0%|
+|`mixed_units_mlp:adagrad`|0.1039|+0.5%||`late-biased` -0.5%|
+|`outlier_linear:sgd`|0.103|0.0%||`late-random` -0.3%, `no-relays` 0.0%|
+|`transformer:adamw`|1.478|-0.2%|||
+|`clicks:sgd`|0.419|0.0%|0.0%|`bursts` 0.0%|
+|`short_clicks:sgd`|0.461|0.0%|0.0%|`96-workers` -0.1%|
+|`clicks:momentum`|0.4184|0.0%|0.0%||
+|`long_tail_clicks:adagrad`|0.4521|+0.2%|+0.2%||
+|`large_clicks:sgd`|0.4981|+0.1%|+0.2%||
+|`factorization:adagrad`|0.03094|0.0%|||
+|`warm_factorization:adagrad`|0.005251|0.0%|||
+|`eta:adagrad`|0.09239|0.0%|||
+|`warm_eta:adagrad`|0.08893|0.0%||`bursts` 0.0%, `no-loss` 0.0%|
+|`skewed_eta:adagrad`|0.09921|+0.1%|+0.2%||
+|`skewed_eta:sparse_adam`|0.1001|0.0%|0.0%||
+|`large_eta:adagrad`|0.1007|0.0%|0.0%||
+|`routes:rowwise_adagrad`|0.141|+0.2%|+0.4%|`late-biased` +0.3%, `late-random` +0.9%|
+|`mixed_units_eta:sparse_adam`|0.08667|+0.1%|||
+|`news:sgd`|0.3784|0.0%|0.0%|`no-relays` 0.0%|
+|`news:sparse_adam`|0.3618|0.0%|0.0%||
+|`short_news:sparse_adam`|0.3746|0.0%|0.0%|`96-workers` 0.0%|
+|`rare_eta:sgd`|0.5812|0.0%|||
+|`ranker:rowwise_adagrad`|0.08118|0.0%|||
+|`warm_ranker:adagrad`|0.07838|0.0%|||
+|`stores:sgd`|0.08751|0.0%||`late-biased` 0.0%|
+|`stores:momentum`|0.0506|0.0%||`late-biased` 0.0%, `late-random` 0.0%|
+|`stores:sparse_adam`|0.05101|-0.1%||`late-biased` +0.1%|
+|`tenants:momentum`|0.1021|+0.1%||`late-biased` 0.0%|
+|`temperatures:adam`|0.07248|+0.6%||`late-random` +0.8%|
+|`temperatures:momentum`|0.07049|0.0%|||
+|`wide_temperatures:momentum`|0.06558|+0.1%||`bursts` +0.1%|
+|`kilns:momentum`|0.05039|0.0%||`late-biased` 0.0%, `late-random` 0.0%|
+|`kilns:sparse_adam`|0.05512|+3.5% (FAIL)||`late-random` +2.2% (FAIL)|
+|`barometers:sparse_adam`|1.072|0.0%|||
+|`lots:sgd`|0.002148|+0.3%||`late-random` +1.5%|
+|`boilers:momentum`|0.08286|0.0%||`late-random` -0.2%|
+|`boilers:sparse_adam`|0.07567|+0.3%||`late-random` +0.4%|
+|`dense_boilers:momentum`|0.05236|+0.9%||`late-biased` -0.4%|
+|`shifts:sparse_adam`|0.2681|-0.3%|||
+|`dense_shifts:momentum`|0.08685|+0.5%|||
+|`shift_heads:momentum`|0.05076|0.0%|||
+|`round_robin:adam`|0.1027|0.0%|||
+|`round_robin:momentum`|0.1049|+0.5%||`late-random` +1.5%|
+|`distances:adagrad`|0.4145|+1.7%|||
+|`distances:momentum`|0.3419|-0.3%|||
+|`convnet:nesterov` (held out)|0.3623|+0.9%|||
+|`gru:rmsprop` (held out)|0.05389|+0.1%||`bursts` +0.1%|
+|`fares:adam` (held out)|0.1017|0.0%|+0.1%|`no-loss` 0.0%|
+|`autoencoder:adamw` (held out)|0.009511|0.0%|||
+|`warm_autoencoder:adagrad` (held out)|0.009491|0.0%|||
+|`ratings:sparse_adam` (held out)|0.07629|-0.1%|-0.3%||
+|`warm_ratings:adagrad` (held out)|0.05075|0.0%|0.0%|`no-loss` 0.0%|
+|`reviews:adagrad` (held out)|0.1023|0.0%|0.0%||
+|`dlrm:sgd` (held out)|0.4793|0.0%|+0.1%||
+|`short_dlrm:adagrad` (held out)|0.4842|0.0%|+0.1%|`96-workers` 0.0%|
+|`retrieval:momentum` (held out)|0.8143|0.0%|0.0%||
+|`rare_accounts:rowwise_adagrad` (held out)|0.1139|+0.2%|||
+|`assays:rmsprop` (held out)|0.1452|+16.5% (FAIL)|||
+|`meters:momentum` (held out)|0.1415|+1.0%||`late-random` +0.3%, `no-relays` +1.6%|
+|`listings:sgd` (held out)|0.21|+0.1%|||
+|`listings:adagrad` (held out)|0.2207|0.0%|||
+|`short_baskets:sparse_adam` (held out)|0.111|0.0%|0.0%|`96-workers` 0.0%|
+|`warm_positions:sparse_adam` (held out)|0.003041|0.0%|||
+|`species:momentum` (held out)|0.2466|0.0%||`late-biased` +0.1%|
+|`species:adam` (held out)|0.2826|+0.1%|||
+|`lstm:sgd` (held out)|1.326|-0.1%||`late-random` 0.0%|
+|`spam:adagrad` (held out)|0.1173|0.0%|||
+|`claims:adamw` (held out)|0.1577|+0.3%||`late-random` -0.5%|
+|`experts:amsgrad` (held out)|0.2459|+0.8%|||
+|`demand:high_momentum` (held out)|0.7883|+1.4%|||
+|`forecasts:centered_rmsprop` (held out)|0.06261|+0.4%|||
+|`terrain:sparse_adam` (held out)|0.009212|-0.8%|||
+|`skip_gram:sgd` (held out)|1.68|-0.1%|||
+|`vehicles:sgd` (held out)|0.05225|+0.2%|||
+|`vehicles:rowwise_adagrad` (held out)|0.05402|+0.5%||`late-random` +0.5%|
+|`ads:sparse_adam` (held out)|0.4411|0.0%|||
+|`dialects:adamw` (held out)|0.3874|+0.3%||`late-random` +0.4%|
+|`dialects:momentum` (held out)|0.409|+0.2%|||
+|`matches:momentum` (held out)|0.9113|0.0%||`late-random` 0.0%|
+|`matches:sparse_adam` (held out)|0.8041|0.0%||`late-random` 0.0%|
