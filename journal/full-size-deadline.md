@@ -8,6 +8,23 @@ One 32-core machine cannot run `full`'s scripts without their competing for core
 2. On 64 + 64 hosts: what is the step under bursts with and without spares, beside db24485 and tuned TCP? What do a lost host, server and link cost?
    Does the model after 100 steps under loss have the held-out quality of a lossless run? What do 10% loss, shuffled sites and MTU 1500 cost?
 
+All runs used 404 core-hours.
+
+## 9 + 9 hosts at 10% loss
+
+1,000 steps at 64 + 64 would have cost 250 core-hours, so only this size ran them. Each row is one run without spares, on its own set of machines.
+
+| Commit | Steps | Mean, ms | Slowest script | Ratio | Steps over 150 ms longer than their slowest script | Server CPU time | Remote rows at the end |
+|---|---|---|---|---|---|---|---|
+| 91b41520 | 215 | 673 | 582 | 1.16 | 48 | 470 | 19% |
+| feb09890 | 994 | 515 | 452 | 1.14 | 118 | 340 | 15% |
+
+In the second run, 316 steps exceeded 600 ms on some process. `ltps verify` attributes 156 to a paused server, 101 to slow workers, 23 to an outage, 11 to loss above 10%, 6 to bandwidth and 4 to the coordinator's silence.
+**It blames ltps for 15:** on five occasions, one server's event loop was busy for 214 to 1,868 ms. Their cause is not established. Promises 1, 2, 4, 5 and 7 passed.
+In a profile of the first run, the socket thread had 42% of a server's samples, and the event loop's own sending and receiving 21%. At 2% loss a server needs 240 ms.
+
+On the first set at 2% loss, a lost host cost 6.2 s and a lost server 6.6 s between steps. Tuned TCP ran only four steps there, of 581-699 ms, against a mean of 606 for ltps: without a busy site link, it is no slower.
+
 ## 64 + 64 hosts, at feb09890
 
 One set of machines, with 8 spare worker hosts and 6 spare servers, 2.5 Gbit/s between sites, and an RTT of about 4 ms. Each row is one run, in the order given; the first five steps are excluded.
