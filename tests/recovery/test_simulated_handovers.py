@@ -13,6 +13,7 @@ from ltps.coordinator.placement_changes import PlacementController
 from ltps.exchange.client.upstreams import Upstreams
 from ltps.exchange.owner.owner import Owner
 from ltps.exchange.wire.messages import JoinOffer
+from ltps.link.transport.faults_file import FaultRule
 from ltps.server.shard_copy import IncomingCopy, OutgoingCopy
 from ltps.simulation import Fault, Scenario, Simulation, create_config, run_scenario
 from ltps.simulation.handover_generator import HANDOVER_PHASES, generate_handover_scenario
@@ -224,3 +225,23 @@ def test_site_is_in_every_step_although_its_route_changes_twice():
     assert {item["worker_count"] for item in closed if item["hop"] == "shard"} == {6}
     nodes = {item["node"] for item in closed if item["hop"] == "aggregator" and item["step"] == 23}
     assert nodes == {f"server:{index}" for index in range(6)} - {spare}
+
+
+def test_joining_server_keeps_announcements_that_precede_its_generation():
+    """After a partition, an owner's connection to it can recover before the coordinator's."""
+    settings = {
+        "job.step_count": 45,
+        "cluster.failure_timeout_s": 2.0,
+        "cluster.stall_timeout_s": 8,
+        "sync.staleness_bound": 0,
+        "sync.loss_limit": 0,
+        "sync.step_deadline_ms": None,
+        "sync.prefetch_depth": 0,
+    }
+    faults = [
+        Fault("pause", "server:2", 2.83, 0.3),
+        Fault("partition", "server:2", 1.258, 0.01, "node_joined"),
+    ]
+    workload = WorkloadOptions(compute_s=0.04, counter_rows_per_step=1)
+    scenario = Scenario(0, create_config(settings), workload, [FaultRule(drop=0.1)], faults)
+    assert run_scenario(scenario).violations == []

@@ -79,7 +79,7 @@ class ServerNode(SessionNode):
         self._snapshot_service: OptimizerSnapshotService | None = None
         self._fencing_generation = 0
         """The newest generation that any coordinator has named. Older ones never run again."""
-        self._early_messages: list[tuple[PeerId, Message]] = []
+        self._early_messages: list[tuple[PeerId, _GenerationMessage]] = []
         self._source = RewindSource()
         self._layout: Layout | None = None
         self._memory_check_time = 0.0
@@ -325,7 +325,8 @@ class ServerNode(SessionNode):
         if generation <= self._fencing_generation:
             return
         self._fencing_generation = generation
-        self._early_messages = []
+        # After a partition, other nodes' messages of `generation` can precede the coordinator's.
+        self._early_messages = [m for m in self._early_messages if m[1].generation >= generation]
         self._standbys.pause()
         if self._restore:
             self._restore.cancel()
