@@ -3,7 +3,8 @@
 from ltps.link.transport.faults_file import FaultRule
 from ltps.simulation import Scenario, WorkloadOptions, create_config, run_scenario
 from tests.known_issues.support import mark_known_issue
-from tests.support.scripts import write_job
+from tests.support.jobs import TIMEOUT_S
+from tests.support.scripts import wait_for_exit, write_job
 
 
 @mark_known_issue("about 3% of the steps take over 200 ms on an idle machine", strict=False)
@@ -13,8 +14,9 @@ def test_reference_job_meets_its_deadline_at_10_percent_loss(jobs):
     `full` misses its deadline far more often, but does not fit on one machine.
     """
     overrides = {"job.step_count": 40, "transport.site_rate_mbit": 200}
-    overrides["transport.encoding"] = "compact"
-    job = jobs.run_job("reference", overrides=overrides, faults=[{"drop": 0.1}])
+    overrides |= {"transport.encoding": "compact", "cluster.failure_timeout_s": 30}
+    job = jobs.start_job("reference", overrides=overrides, faults=[{"drop": 0.1}])
+    wait_for_exit(job, TIMEOUT_S)  # A job that needs longer has missed its deadline too.
     assert job.get_report()["deadline_miss_count"] == 0
 
 
