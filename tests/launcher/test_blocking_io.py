@@ -6,6 +6,7 @@ from collections import Counter
 from ltps.exchange.assignment import ExitCode
 from tests.launcher.scripts import ENDLESS_STEP_COUNT, EVALUATION_SCRIPT, create_script
 from tests.support.jobs import wait_until
+from tests.support.scripts import wait_for_script
 
 MARK_LOOPS = """
 import os
@@ -122,7 +123,7 @@ def test_stalled_log_disk_delays_no_step_and_a_kill_loses_no_event(jobs, tmp_pat
         target = steps_path.stat().st_size + count
         wait_until(lambda: steps_path.stat().st_size >= target)
 
-    stall_path, steps_path = tmp_path / "stall", tmp_path / "steps"
+    stall_path, steps_path, hold_path = (tmp_path / name for name in ("stall", "steps", "hold"))
     install_patch(tmp_path, monkeypatch, STALL_LOG_WRITES)
     monkeypatch.setenv("STALL_PATH", str(stall_path))
     in_step = f"""
@@ -130,6 +131,9 @@ def test_stalled_log_disk_delays_no_step_and_a_kill_loses_no_event(jobs, tmp_pat
     if os.environ["RANK"] == "1":
         trainer.log_metrics({{"pid": os.getpid()}})
         with open({str(steps_path)!r}, "a") as file: file.write("x")
+        while os.path.exists({str(hold_path)!r}):
+            open({str(tmp_path / "waiting")!r}, "w").close()
+            time.sleep(0.02)
     """
     settings = {"job.step_count": ENDLESS_STEP_COUNT}
     job = jobs.start_job(jobs.write_job(create_script(DYNAMIC_TABLE, in_step), settings))
@@ -137,8 +141,11 @@ def test_stalled_log_disk_delays_no_step_and_a_kill_loses_no_event(jobs, tmp_pat
     worker = job.get_process("worker:1")
     stall_path.touch()
     wait_for_steps(300)
+    hold_path.touch()  # A kill during a push could leave a partial batch, and so cause a rewind.
+    wait_for_script(jobs, job)
     step_count = steps_path.stat().st_size
     job.signal_node("worker:1")
+    hold_path.unlink()
     wait_for_steps(50)  # The worker was restarted.
     stall_path.unlink()
     job.process.terminate()
