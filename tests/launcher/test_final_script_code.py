@@ -84,11 +84,14 @@ def test_final_script_code_runs_although_its_worker_is_killed_in_the_last_steps(
 
 @pytest.mark.parametrize("scope", ["global", "worker"])
 def test_worker_that_is_absent_at_the_end_is_replaced_or_fails_the_job(jobs, scope):
-    script = create_script(in_step=STOP_AT_MARKER, epilogue=RECORD_END)
+    in_step = f"if batch == 6:\n    {WAIT_ON_SECOND_HOST}{STOP_AT_MARKER}"
+    script = create_script(in_step=in_step, epilogue=RECORD_END)
     settings = MANY_WORKERS | {"data.scope": scope, "data.max_partition_absence_s": 30}
     job_file = write_job(jobs, script, settings)
     job, second = start_first_host(jobs, job_file, 2), start_second_host(jobs, job_file)
-    job.wait_for_step(5)
+    wait_for_script(jobs, second)
+    for shard in range(2):  # A partial batch would cause a rollback, which may need worker 0.
+        job.wait_for_step(5, shard=shard)
     second.kill_host()
     job.wait_for_event("node_lost")
     (jobs.directory / "finish").touch()
