@@ -55,7 +55,9 @@ def test_each_row_is_counted_once(jobs, aggregation, loss_limit):
     counts = weight[:, 0].round()
     assert abs(weight - counts[:, None]).max() < 1e-3
     assert set(counts.tolist()) == {1}
-    assert job.read_events("gradient_discarded") == []
+    # At its shutdown, a hop logs a discard of 0 blocks if a message followed its last event.
+    discards = {(e["reason"], e["block_count"]) for e in job.read_events("gradient_discarded")}
+    assert discards <= {("shutdown", 0)}
     closed_steps = job.read_events("step_closed")
     assert sum(site["missing"] for event in closed_steps for site in event["sites"]) > 0
     job.verify_logs()
