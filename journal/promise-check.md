@@ -283,7 +283,7 @@ The logs supply only each generation's first step and successors, and the saved 
 | 1. At most once, within the staleness bound, also across rewinds, row moves and handovers | Each cell of the export decodes as one update of weight 1, at most `staleness_bound` steps late |
 | 1. Nothing expires | Only whole batches of a stateless job are missing, and only within 2 s of a kill, pause or cut |
 | 2. Versions increase; reads are current, and of one generation | A process's versions increase. Step t reads each table cell that the export got before t, to 1e-6, and no cell that it lacks; dense cells within 25%, for the estimates. Differences in steps that a rewind has repeated are [counted](#promises-that-were-reworded) |
-| 3. Deadline | Only two runs had the CPU time for it. One at 10% loss without faults missed none of 600 ms; the other found the wait for a spare |
+| 3. Deadline | Few runs had the CPU time for it. Two at 10% loss without faults missed none of 600 ms, and one with a slow worker found the wait for a spare |
 | 4. A checkpoint has exactly the earlier batches; no saved step is lost | Its cells equal the export's of the batches before its step. No generation begins below a step that was saved before it |
 | 4. Optimizer state survives | An Adagrad column shows one update per row and step. The optimizer on the workers takes its learning rate from a counter in its state |
 | 5. Loss limit | No step lacks the whole batch of more than `loss_limit` of a site's workers. Parts of messages are left to `ltps verify` |
@@ -292,7 +292,7 @@ The logs supply only each generation's first step and successors, and the saved 
 | Recovery needs no operator | Each job ends with its model, and with the exit code that `docs/recovery.md` gives |
 
 The faults were kills and pauses of every role, of several workers and of hosts; drains of servers and workers; slow workers; cuts of a host, a site, a site link and the coordinator's port;
-bursts; empty and old disks; stops and crashes of the whole job; and leader changes with etcd. About half overlapped another, such as a kill during a rewind, a move or a drain.
+bursts; empty and old disks; stops and crashes of the whole job; and leader changes with etcd. About two thirds overlapped another, such as a kill during a rewind, a move or a drain.
 Scripts used functions and loaders, `step`, `minimize_loss` with and without the split pass, clipping, means, and an optimizer on the workers.
 
 Two planted bugs were found: a rewind that drops one late gradient of a shard, and a worker that resends the previous step's gradient. `ltps verify` reported no violation for either.
@@ -300,14 +300,18 @@ Two planted bugs were found: a rewind that drops one late gradient of a shard, a
 | Commits | Runs | Faults | Rewinds | Rollbacks | Worker moves | Cells applied | Cells read | Checkpoints |
 |---|---|---|---|---|---|---|---|---|
 | `0c0c837f` to `2e134248` | 59 | 847 | 395 | 126 | 31 | 2,975,492 | 41,282,325 | 908 |
+| `508f31be` | 14 | 192 | 73 | 38 | 9 | 716,160 | 10,153,621 | 278 |
+| `bb488539`, repeated after the last fixes | 24 | 320 | 157 | 38 | 11 | 1,231,675 | 17,374,026 | 316 |
 
 No gradient was lost or applied twice, and no checkpoint was wrong. Two jobs exited with 1, as documented, since a worker was killed after the last step.
+In four, a host was restarted after the job had ended, and was stopped while it waited for a coordinator. The last round had none of the following findings, apart from the breach of promise 2, in 59 of its rewinds.
 
 | Observed | Cause | State |
 |---|---|---|
 | After a rollback, nobody read an absent worker's partition for 15 steps | The step that the rollback had interrupted still prefetched, and chose that partition for a step 31 ahead in the new generation. Its worker could rejoin only after that step | Fixed |
 | The report counted 43 skipped batches of a partition that lacked 16 | The hop of a pending placement logged that it lacked all of a lost worker's steps since the generation began | Fixed |
 | Four steps lacked the only worker of a site, and `ltps verify` failed the run | A spare had replaced another site's worker, and counts for that site until the next generation; the checker now does so too. `ltps verify` expected a worker for each silent aggregator | Fixed |
+| Four clipped steps of one run had weights of 6/5 or 6/7, which the checker flags | One worker's chunk with the value that dominates this workload's norm joined the next step, at a loss limit of 0.5. The logged norms were 5/6 and 7/6 of the others | As documented |
 | A site had no worker | Other sites' spares had started first, and taken its indexes | Known issue |
 | A trained job had not ended after 160 s | Both servers with a part's replicas were killed just after the final checkpoint, and were not restarted. The same command then wrote the right model | Known issue |
 
@@ -318,7 +322,7 @@ With an optimizer on the workers, most lost workers cost a rollback, since the s
 `docs/guarantees.md` was compared with that of 0.4.0 (`db24485`). Two promises had been relaxed by their wording, and a new feature breaks a third.
 The wording is restored, and `tests/known_issues/test_broken_promises.py` shows each breach in the simulator, beside a case that passes.
 
-**Promise 2** says that a step reads nothing from another generation. Every resent gradient has, so the table counts those whose reads differ from the history that the model kept.
+**Promise 2** says that a step reads nothing from another generation. Every resent gradient has, so the table counts, for the first 59 runs, those whose reads differ from the history that the model kept.
 `tests/promises` and the simulator's oracle compare such a read only with the generation in which it was made, so they cannot see this.
 
 | Settings | Rewinds | With a differing read | Resent batches | With a differing read | Differing cells, per cell that the previous step had updated |
@@ -330,7 +334,7 @@ The wording is restored, and `tests/known_issues/test_broken_promises.py` shows 
 | A deadline of 100 ms, a loss limit of 0.34 or 0.5, 10-15% loss | 193 | 110 | 4,298 | 1,646 | Median 8%, at most 84% |
 
 A differing read lacked a gradient that was late only before the rewind, or had one that was late only after it. Nine had a lost worker's batch that the model then dropped.
-None lacked a gradient older than the staleness bound. Sites of 512-worker jobs omit workers routinely, so most of their rewinds should differ; that was not measured.
+None lacked a gradient older than the staleness bound. A large site omits some worker in most steps, unless they are complete, so most of its rewinds should differ; that was not measured.
 Removing the breach needs a rewind that repeats each close exactly, or that starts only after the last early close, which such a job would rarely have. Neither was built.
 
 **Promise 5** counted a silent sender by its recent messages, and now counts it only by its share of the workers. In the simulator, one of 8 workers was 1.5 times slower, for 60 steps:
