@@ -10,7 +10,9 @@ SEEDS = {
     "unexplained": [
         "50008016 --sequential --restarts --relays",
         "50016176 --sequential --restarts --relays",
+        "77002266 --homes --relays",
     ],
+    "unread": ["77003947 --restarts"],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
 
