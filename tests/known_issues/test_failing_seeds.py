@@ -24,6 +24,7 @@ SEEDS = {
 )
 def test_seed_keeps_the_promises(arguments):
     seed, *options = arguments.split(" --")
-    flags = {f"{'is' if option == 'sequential' else 'has'}_{option}": True for option in options}
+    names = {"sequential": "is_sequential", "homes": "has_row_moves"}
+    flags = {names.get(option, f"has_{option}"): True for option in options}
     violations, _ = run_seed(int(seed), **flags)
     assert violations == []
