@@ -7,7 +7,16 @@ While the excuses were being bounded, 4,550 new seeds across all flags ran on si
 and 10001202, 10001313, 10001419, 10001446, 10001755, 10001762, 10002613, 10002730, 10003224 and 10004488 through
 [causes that the stricter checker did not measure yet](bugs/unbounded-excuses.md).
 
-Later sweeps across all flags: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
+For 0.5.0, 10,000 seeds from 77000000 ran on 508f31be, in eight combinations of flags. Eleven failed:
+
+| Seeds | Finding |
+|---|---|
+| `77007263 --relays` | A deadlock, now fixed. A worker rejoined behind a relay during a placement change, when one aggregator had closed the routing's last step and another had not. The relay's offer stayed provisional, which a worker without a relay would have accepted. 700 further seeds pass with the fix |
+| `77003947`, `77007521`, both `--restarts` | A step had no reader for a partition. In the first, the successor was lost during a rewind; the second was not traced |
+| `77004785 --homes --restarts --relays` | A false finding: the shard's digest equals that of the generation before, but the oracle had not seen the one between them |
+| Seven, five of them with `--homes` | Deadline misses that exceed their explanation by 0.3-0.6 s. Two of the three that were read have site links of 4 Mbit/s |
+
+Between 0.3.0 and 0.4.0, sweeps across all flags gave this: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
 (`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. Of 4,750 on eebfe2b, five fail; they are in the second table below, and fail on 3f7ae2d too.
 
 ## On the bucket exchange

@@ -13,6 +13,7 @@ SEEDS = {
         "77002266 --homes --relays",
     ],
     "unread": ["77003947 --restarts"],
+    "oracle": ["77004785 --homes --restarts --relays"],
 }
 """Arguments of `python -m ltps.simulation`, by the kind of failure."""
 

@@ -25,6 +25,10 @@ def test_relay_serves_an_evicted_worker_that_a_later_generation_admits_again():
     assert not Simulation(generate_scenario(1203285, True), keeps_records=False).run().violations
 
 
+def test_relayed_worker_rejoins_while_the_last_step_of_a_routing_is_closed_at_one_aggregator():
+    assert not Simulation(generate_scenario(77007263, True), keeps_records=False).run().violations
+
+
 @pytest.mark.parametrize(("seed", "has_relays"), [(1209546, False), (1210771, True)])
 def test_wait_for_readers_counts_until_a_paused_leader_has_told_the_workers(seed, has_relays):
     scenario = generate_restart_scenario(seed, has_relays)

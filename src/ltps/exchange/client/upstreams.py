@@ -1,5 +1,7 @@
 """A client's next hops in the current routing and, during a placement change, in the next one."""
 
+import msgspec
+
 from ltps.exchange.client.account import Account
 from ltps.exchange.client.tile import Tile
 from ltps.exchange.client.upstream import Upstream
@@ -115,7 +117,8 @@ class Upstreams:
             return None
         if earlier.first_step < newest.context.first_step:
             return earlier
-        return earlier.merge_hops(offer)
+        # A hop of the earlier routing may hold its last step until a relay's worker has accepted.
+        return msgspec.structs.replace(earlier.merge_hops(offer), is_provisional=False)
 
     def get_settled_step(self) -> int:
         """Return a step below which owners have applied all gradients."""
