@@ -14,7 +14,7 @@ For 0.5.0, 10,000 seeds from 77000000 ran on 508f31be, in eight combinations of 
 | `77007263 --relays` | A deadlock, now fixed. A worker rejoined behind a relay during a placement change, when one aggregator had closed the routing's last step and another had not. The relay's offer stayed provisional, which a worker without a relay would have accepted. 700 further seeds pass with the fix |
 | `77003947`, `77007521`, both `--restarts` | A step had no reader for a partition. In the first, the successor was lost during a rewind; the second was not traced |
 | `77004785 --homes --restarts --relays` | A false finding: the shard's digest equals that of the generation before, but the oracle had not seen the one between them |
-| Seven, five of them with `--homes` | Deadline misses that exceed their explanation by 0.3-0.6 s. Two of the three that were read have site links of 4 Mbit/s |
+| Seven, five of them with `--homes` | Steps whose unexplained part is 307-567 ms, for a deadline of 300. Two of the three that were read have site links of 4 Mbit/s |
 
 Between 0.3.0 and 0.4.0, sweeps across all flags gave this: 2,000 seeds on 286d466 had no failure, 3,000 on 72acc0c one (`42030477 --restarts`, a false finding), 1,000 on 0c759cb one
 (`43010019 --relays`, an undetected relay loss), and 1,500 on 03c2386 none. Both causes are fixed. Of 4,750 on eebfe2b, five fail; they are in the second table below, and fail on 3f7ae2d too.
